@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from crisis import CRISIS_KINDS, CrisisWorkload
-from join_limit import RadioVenue
 from scenario_files import write_scenario
 from venue import draw_venue
 from workload import FAULT_ACTIONS, FAULT_KINDS, FIRST_FEED_COUNT, Workload
@@ -27,7 +26,7 @@ class NightScenario:
     load: str
     sources: list[int]
     scored_sources: list[int]
-    venue: RadioVenue | None = None  # A crisis has none, because its guards leave their posts.
+    has_join_limits: bool = False  # The limits assume posts, which a crisis's guards leave.
 
 
 def write_night(
@@ -51,8 +50,8 @@ def write_night(
         and (event["action"] != "publish" or int(event["devices"]) in sources)
         and (with_faults or event["action"] not in FAULT_ACTIONS)
     ]
-    path, venue = write_scenario(directory, f"night-{seed}", seed, workload, walls, events)
-    return NightScenario(path, load, sources, sources[:FIRST_FEED_COUNT], venue)
+    path = write_scenario(directory, f"night-{seed}", seed, workload, walls, events)
+    return NightScenario(path, load, sources, sources[:FIRST_FEED_COUNT], has_join_limits=True)
 
 
 def write_crisis(seed: int, directory: Path) -> NightScenario:
@@ -64,7 +63,7 @@ def write_crisis(seed: int, directory: Path) -> NightScenario:
     workload.add_crisis(kind)
     watched = {event["source"] for event in workload.events if event["action"] == "watch"}
     sources = [source for source in workload.sources if source in watched]
-    path, _ = write_scenario(directory, f"{kind}-{seed}", seed, workload, walls, workload.events)
+    path = write_scenario(directory, f"{kind}-{seed}", seed, workload, walls, workload.events)
     return NightScenario(path, kind, sources, workload.scored_sources)
 
 

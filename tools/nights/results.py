@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Any
 
 from generate_night import NightScenario
-from join_limit import JoinLimits
 
 SERVED_SHARE = 0.93
 
@@ -55,12 +54,14 @@ def read_night(seed: int, scenario: NightScenario, directory: Path, wall_s: int)
             for viewer in feeds.get(source, {}).get("viewers", [])
         ],
     )
-    if scenario.venue:
-        limits = JoinLimits(scenario.venue, scenario.path.with_name("history.jsonl"))
+    if scenario.has_join_limits:
+        limits_ms = {
+            (feed["source"], join["device"], join["watch_ms"]): join["limit_ms"]
+            for feed in json.loads((directory / "timing.json").read_text())
+            for join in feed["viewers"]
+        }
         for viewer in night.viewers:
-            viewer["limit_ms"] = limits.compute_limit_ms(
-                viewer["source"], viewer["device"], viewer["watch_ms"], viewer["join_ms"]
-            )
+            viewer["limit_ms"] = limits_ms[viewer["source"], viewer["device"], viewer["watch_ms"]]
             viewer["join_over_limit"] = viewer["join_ms"] / viewer["limit_ms"]
     return night
 

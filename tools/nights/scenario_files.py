@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from join_limit import RadioVenue
 from venue import Wall
 from workload import DURATION_S, SCREEN_OFFSETS_M, Event, Workload, get_zone
 
@@ -55,7 +54,7 @@ def write_scenario(
     workload: Workload,
     walls: list[Wall],
     events: list[Event],
-) -> tuple[Path, RadioVenue]:
+) -> Path:
     """Draw the radio and the cell. Write YAML whose values are JSON, with one event on a line."""
     rng = workload.rng
     directory.mkdir(parents=True, exist_ok=True)
@@ -85,8 +84,4 @@ def write_scenario(
     lines += [f"  - {json.dumps(event)}" for event in sorted(events, key=lambda each: each["at_s"])]
     path = directory / "night.yaml"
     path.write_text("\n".join(lines) + "\n")
-    posts = dict(enumerate(workload.posts + workload.screen_posts, start=1))
-    radio = settings["radio"]
-    return path, RadioVenue(
-        posts, workload.screens, walls, radio["shadow_sigma_db"], radio["nakagami_m"]
-    )
+    return path

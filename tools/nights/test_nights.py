@@ -12,7 +12,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from generate_night import ORDINARY_LOADS, NightScenario, write_crisis, write_night
-from join_limit import JoinLimits, RadioVenue, compute_delivery
 from results import InputError, Night, read_night
 from scores import format_report
 from simulator import CommandError, Simulator
@@ -127,25 +126,17 @@ class NightsTest(unittest.TestCase):
         with self.assertRaisesRegex(InputError, "only ordinary or only crisis"):
             parse_rows([night], [replace(night, load="panic")])
 
-    def test_link_delivery_without_shadowing_is_that_of_rayleigh_fading(self) -> None:
-        self.assertAlmostEqual(compute_delivery(-820, 0, 1), math.exp(-1))
+    def test_result_relates_each_join_to_its_limit(self) -> None:
+        join = {"device": 9, "is_screen": True, "watch_ms": 5, "join_ms": 90, "freeze_ms": 0}
+        feed = {"source": 1, "viewers": [join, {**join, "watch_ms": 7}]}
+        limits = [{**join, "limit_ms": 30}, {**join, "watch_ms": 7, "limit_ms": 45}]
+        (self.directory / "feeds.json").write_text(json.dumps([feed]))
+        (self.directory / "timing.json").write_text(json.dumps([{**feed, "viewers": limits}]))
+        (self.directory / "metrics.json").write_text('{"metrics": {}, "violations": {}}')
 
-    def test_join_limit_adds_the_request_and_the_camera_to_a_late_join(self) -> None:
-        events: list[dict[str, object]] = [
-            {"event": "video_capture", "t": 100 * frame, "device": 1, "bytes": 3 * 1344}
-            for frame in range(50)
-        ]
-        events.append({"event": "restart", "t": 3030, "device": 2})
-        history_path = self.directory / "history.jsonl"
-        history_path.write_text("".join(json.dumps(event) + "\n" for event in events))
-        venue = RadioVenue({1: (0, 0), 2: (1, 0), 3: (2, 0)}, [3], [], 0, 3)
-        limits = JoinLimits(venue, history_path)
-        transfer_ms = 1.5 + 3 * 0.63  # One lossless hop, and three symbols.
+        night = read_night(0, NightScenario(Path(), "usual", [1], [1], True), self.directory, 1)
 
-        self.assertAlmostEqual(limits.compute_limit_ms(1, 2, 0, 50), transfer_ms)
-        self.assertAlmostEqual(limits.compute_limit_ms(1, 3, 0, 50), transfer_ms + 1.7)
-        self.assertAlmostEqual(limits.compute_limit_ms(1, 2, 2030, 300), 70 + transfer_ms)
-        self.assertAlmostEqual(limits.compute_limit_ms(1, 2, 3030, 300), 150)
+        self.assertEqual([each["join_over_limit"] for each in night.viewers], [3, 2])
 
     def test_simulator_reuses_its_process_and_replaces_it_after_a_crash(self) -> None:
         launcher, result_path = self.directory / "launcher", self.directory / "result"

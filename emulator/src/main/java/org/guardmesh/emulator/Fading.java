@@ -47,6 +47,21 @@ final class Fading {
     return blockMaximaDb[(int) (randomBits >>> (Long.SIZE - BLOCK_INDEX_BITS))];
   }
 
+  /** Returns the probability of a gain of at least {@code gainDb}. */
+  double computeSurvival(double gainDb) {
+    int low = 0;
+    int high = quantilesDb.length;
+    while (low < high) {
+      int middle = (low + high) / 2;
+      if (quantilesDb[middle] < gainDb) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return 1 - (double) low / quantilesDb.length;
+  }
+
   float getMaxGainDb() {
     return quantilesDb[quantilesDb.length - 1];
   }

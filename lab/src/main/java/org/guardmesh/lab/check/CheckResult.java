@@ -2,6 +2,7 @@ package org.guardmesh.lab.check;
 
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.lab.history.Timeline;
 import org.guardmesh.lab.scenario.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public record CheckResult(
     Map<String, Double> metrics,
     Map<String, Distribution> distributions,
     List<FeedResult> feeds,
+    Timeline timeline,
     List<AirtimeSample> airtime,
     List<LimitOutcome> requirements,
     List<LimitOutcome> goals) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.history.HistorySink;
+import org.guardmesh.lab.history.Timeline;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Disk;
 import org.guardmesh.lab.scenario.Limit;
@@ -29,6 +30,7 @@ public final class Checker implements HistorySink {
   private final ShedOrder shedOrder = new ShedOrder();
   private final NetworkCheck network = new NetworkCheck();
   private final LocationCheck location = new LocationCheck();
+  private final Timeline timeline = new Timeline();
   private final AlertLog alerts;
   private final OrderCheck orders;
   private final PhotoCheck photos;
@@ -66,6 +68,7 @@ public final class Checker implements HistorySink {
   public void accept(HistoryEvent event) {
     double timeMs = event.timeMs();
     staff.recordEvent(event);
+    timeline.accept(event);
     if (event instanceof HistoryEvent.VideoShow show) {
       video.onShow(show.device(), show.source(), show.frame(), timeMs);
     } else if (event instanceof HistoryEvent.VoicePlay play) {
@@ -187,6 +190,7 @@ public final class Checker implements HistorySink {
         findings.metrics,
         findings.distributions,
         findings.feeds,
+        timeline,
         network.airtime,
         applyLimits(scenario.require()),
         applyLimits(scenario.goal()));

@@ -10,14 +10,14 @@ import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.Station;
 
 /** Finds the stations that a radio receives with a given mean power, through a hashed grid. */
-final class LinkFinder {
+public final class LinkFinder {
   private final List<Station> stations;
   private final LinkBudget budget;
   private final double minPowerDbm;
   private final double rangeM;
   private final Map<GridCell, List<Integer>> indexesByCell = new HashMap<>();
 
-  LinkFinder(List<Station> stations, LinkBudget budget, double minPowerDbm) {
+  public LinkFinder(List<Station> stations, LinkBudget budget, double minPowerDbm) {
     this.stations = stations;
     this.budget = budget;
     this.minPowerDbm = minPowerDbm;
@@ -31,7 +31,7 @@ final class LinkFinder {
   }
 
   /** Returns indexes into the stations. They include {@code radio} if it is one of them. */
-  IntStream findLinks(Station radio) {
+  public IntStream findLinks(Station radio) {
     LinkBudget localBudget = budget.withWallsNear(radio.post(), rangeM);
     IntStream.Builder links = IntStream.builder();
     for (GridCell cell : GridCell.of(radio.post(), rangeM).listNeighborhood()) {

@@ -15,6 +15,7 @@ import org.guardmesh.lab.check.FeedResult.Stall;
 import org.guardmesh.lab.report.Interruption.Cause;
 import org.guardmesh.lab.report.Interruption.RadioLoad;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.timing.JoinTime;
 import org.jspecify.annotations.Nullable;
 
 /** Groups a feed's stalls, and relates each group to the faults and the load on the feed's path. */
@@ -56,6 +57,28 @@ public final class FeedExplainer {
       group.add(stall);
     }
     return groups.stream().map(group -> explainGroup(feed.source(), group)).toList();
+  }
+
+  /** Explains one viewer's wait for its first frame, which may be too short for a stall. */
+  Interruption explainJoin(FeedResult feed, JoinTime join) {
+    Stall wait =
+        feed.stalls().stream()
+            .filter(stall -> stall.isJoin() && stall.device() == join.device())
+            .filter(
+                stall ->
+                    stall.startMs() >= join.watchMs()
+                        && stall.startMs() < join.watchMs() + join.joinMs())
+            .findFirst()
+            .orElse(
+                new Stall(
+                    join.device(),
+                    join.isScreen(),
+                    true,
+                    join.watchMs(),
+                    join.joinMs(),
+                    false,
+                    null));
+    return explainGroup(feed.source(), List.of(wait));
   }
 
   private Interruption explainGroup(int source, List<Stall> stalls) {

@@ -27,7 +27,11 @@ final class HtmlReport {
   }
 
   static String renderPage(
-      Scenario scenario, CheckResult result, List<FeedReport> feeds, VenueSurvey survey)
+      Scenario scenario,
+      CheckResult result,
+      List<FeedReport> feeds,
+      List<TimingReport> timings,
+      VenueSurvey survey)
       throws IOException {
     HtmlReport report = new HtmlReport(result);
     report.renderHeading(scenario);
@@ -36,6 +40,11 @@ final class HtmlReport {
     if (!feeds.isEmpty()) {
       report.markup.append("<h2>Feeds</h2>%n");
       feeds.forEach(feed -> feed.render(report.markup));
+    }
+    if (!timings.isEmpty()) {
+      report.markup.append("<h2>Where the time goes</h2><p>Times are in ms.</p>%n");
+      timings.forEach(
+          timing -> timing.render(report.markup, timing.source() == timings.get(0).source()));
     }
     report.renderCharts();
     survey.getAirtimeSplit().ifPresent(split -> AirtimeSection.render(report.markup, split));

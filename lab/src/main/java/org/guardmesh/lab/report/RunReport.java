@@ -22,6 +22,7 @@ public final class RunReport {
   public static final String HTML_FILE_NAME = "report.html";
   public static final String AIRTIME_FILE_NAME = "airtime.json";
   public static final String FEEDS_FILE_NAME = "feeds.json";
+  public static final String TIMING_FILE_NAME = "timing.json";
 
   static final ObjectWriter JSON_WRITER =
       new ObjectMapper()
@@ -46,12 +47,14 @@ public final class RunReport {
     writeMetrics(scenario, result, outputDirectory.resolve(METRICS_FILE_NAME));
     List<FeedReport> feeds = FeedReport.createReports(scenario, result.feeds(), survey);
     JSON_WRITER.writeValue(outputDirectory.resolve(FEEDS_FILE_NAME).toFile(), feeds);
+    List<TimingReport> timings = TimingReport.createReports(scenario, result, survey);
+    JSON_WRITER.writeValue(outputDirectory.resolve(TIMING_FILE_NAME).toFile(), timings);
     Path airtimeFile = outputDirectory.resolve(AIRTIME_FILE_NAME);
     if (survey.getAirtimeSplit().isPresent()) {
       JSON_WRITER.writeValue(airtimeFile.toFile(), survey.getAirtimeSplit().get());
     }
     Path htmlFile = outputDirectory.resolve(HTML_FILE_NAME);
-    Files.writeString(htmlFile, HtmlReport.renderPage(scenario, result, feeds, survey));
+    Files.writeString(htmlFile, HtmlReport.renderPage(scenario, result, feeds, timings, survey));
     out.println("Report: " + htmlFile);
     Summary.printSummary(scenario.name(), result, out);
   }

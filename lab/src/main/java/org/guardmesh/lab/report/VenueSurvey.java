@@ -17,6 +17,7 @@ import org.guardmesh.emulator.Point;
 import org.guardmesh.lab.airtime.AirtimeSplit;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.Scenario;
+import org.guardmesh.lab.timing.JoinUsage;
 import org.jspecify.annotations.Nullable;
 
 /** What a run's harness observes for the report, sampled about once a second. */
@@ -37,6 +38,7 @@ public final class VenueSurvey {
   private final Map<Integer, Double> peakLoadByDevice = new TreeMap<>();
   private final Map<Integer, Map<Integer, Integer>> forwardingSamplesBySource = new TreeMap<>();
   private final Map<Integer, Long> busyUsByDevice = new HashMap<>();
+  private final List<JoinUsage> joinUsages = new ArrayList<>();
   private long previousTimeUs;
   private @Nullable AirtimeSplit airtimeSplit;
 
@@ -100,6 +102,15 @@ public final class VenueSurvey {
             .merge(device, 1, Integer::sum);
       }
     }
+  }
+
+  /** Records what real nodes' event loops did during their joins. */
+  public void recordJoinUsages(List<JoinUsage> usages) {
+    joinUsages.addAll(usages);
+  }
+
+  List<JoinUsage> getJoinUsages() {
+    return joinUsages;
   }
 
   public void setAirtimeSplit(AirtimeSplit airtimeSplit) {

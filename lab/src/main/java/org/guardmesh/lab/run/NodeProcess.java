@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One boot of a node: a JVM that warms up, or waits on standby, until {@link #powerOn}. */
@@ -25,6 +26,7 @@ final class NodeProcess {
   private final Process process;
   private long usageStartNs = System.nanoTime();
   private long usageStartCpuNs;
+  private volatile Optional<Path> eventLoopThread = Optional.empty();
 
   NodeProcess(Process process, Listener listener) {
     this.process = process;
@@ -71,6 +73,11 @@ final class NodeProcess {
     return new ProcessUsage(deviceId, cpuShare, readMemoryMb());
   }
 
+  /** Returns nothing before the node is ready, or where the system does not report the times. */
+  Optional<ThreadTimes> readEventLoopTimes() {
+    return eventLoopThread.flatMap(ThreadTimes::readTimes);
+  }
+
   private long getCpuNs() {
     return process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
@@ -93,6 +100,7 @@ final class NodeProcess {
         if (line.equals(STANDBY_LINE)) {
           listener.onStandby();
         } else if (line.startsWith(READY_PREFIX)) {
+          eventLoopThread = ThreadTimes.findMainThread(process.pid());
           listener.onReady(Integer.parseInt(line.substring(READY_PREFIX.length())));
         }
       }

@@ -21,12 +21,14 @@ final class NodeSurvey {
 
   private final Map<Integer, RealDevice> devices;
   private final Executor worker;
+  private final JoinProfiler joinProfiler;
   private final HostLoadMeter loadMeter = new HostLoadMeter(HostLoadMeter.STATISTICS_FILE);
   private final Map<ShardResult.Forwarding, Integer> feedSampleCounts = new LinkedHashMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<CompletableFuture<ProcessUsage>> usages = new ArrayList<>();
 
-  NodeSurvey(Map<Integer, RealDevice> devices, Executor worker) {
+  NodeSurvey(Map<Integer, RealDevice> devices, Executor worker, JoinProfiler joinProfiler) {
+    this.joinProfiler = joinProfiler;
     this.devices = devices;
     this.worker = worker;
   }
@@ -63,7 +65,15 @@ final class NodeSurvey {
     feedSampleCounts.forEach((feed, count) -> feeds.addAll(Collections.nCopies(count, feed)));
     RunResult.HostLoad load = loadMeter.createResult(arbiter.hasRealTimePriority());
     return new ShardResult(
-        lag, arbiter, load, clockErrorUs, lastStartUs, measured, counters, feeds);
+        lag,
+        arbiter,
+        load,
+        clockErrorUs,
+        lastStartUs,
+        measured,
+        joinProfiler.getUsages(),
+        counters,
+        feeds);
   }
 
   private void restartUsage(RealDevice device) {

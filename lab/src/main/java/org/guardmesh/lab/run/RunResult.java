@@ -107,6 +107,7 @@ public record RunResult(
     Map<String, Long> counters = new TreeMap<>();
     for (ShardResult shard : shards) {
       shard.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+      survey.recordJoinUsages(shard.joinUsages());
       for (ShardResult.Forwarding feed : shard.feeds()) {
         survey.recordFeeds(
             feed.device(), List.of(new VideoApi.Feed(feed.source(), 0, "", false, true)));

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -33,6 +34,11 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
   private final RealTimeClock clock;
   private final ScenarioDriver driver;
   private final Map<Integer, RealDevice> devices = new LinkedHashMap<>();
+  private final JoinProfiler joinProfiler =
+      new JoinProfiler(
+          id ->
+              Optional.ofNullable(getDevice(id).findProcess())
+                  .flatMap(NodeProcess::readEventLoopTimes));
   private boolean hasEnded;
   private long lastStartUs;
 
@@ -84,7 +90,7 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
     clock.schedule(0, () -> devices.values().forEach(RealDevice::takeSnapshot));
     driver.start();
     clock.schedulePeriodically(scenario.getStartUs(), WATERMARK_PERIOD_US, this::sendWatermark);
-    NodeSurvey survey = new NodeSurvey(devices, worker);
+    NodeSurvey survey = new NodeSurvey(devices, worker, joinProfiler);
     survey.start(clock);
     clock.schedule(
         scenario.getEndUs(),
@@ -159,16 +165,24 @@ final class ShardDevices implements DeviceControl, RealDevice.Listener {
     if (hasEnded) {
       return;
     }
+    joinProfiler.recordEvent(event);
     try {
       byte[] json = HistoryJson.encodeEvent(event);
       coordinator.write(
           MessageKind.EVENT, body -> body.writeLong(clock.getTimeUs()).writeBytes(json));
-      if (!(event instanceof HistoryEvent.VideoShow || event instanceof HistoryEvent.VoicePlay)) {
+      if (!isPlayout(event)) {
         coordinator.flush();
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private static boolean isPlayout(HistoryEvent event) {
+    return event instanceof HistoryEvent.VideoShow
+        || event instanceof HistoryEvent.PreviewShow
+        || event instanceof HistoryEvent.VoicePlay
+        || event instanceof HistoryEvent.SelectedVoicePlay;
   }
 
   private void sendWatermark() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.guardmesh.lab.timing.JoinUsage;
 
 /**
  * A shard's measurements, which it sends to the coordinator at the end.
@@ -19,6 +20,7 @@ record ShardResult(
     double clockErrorUs,
     long lastStartUs,
     List<ProcessUsage> usages,
+    List<JoinUsage> joinUsages,
     Map<String, Long> counters,
     List<Forwarding> feeds) {
   private static final ObjectMapper MAPPER = new ObjectMapper();

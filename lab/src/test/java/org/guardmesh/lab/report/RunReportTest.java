@@ -1,6 +1,7 @@
 package org.guardmesh.lab.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +14,7 @@ import java.util.List;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.lab.check.TestHistory;
 import org.guardmesh.lab.history.HistoryEvent;
+import org.guardmesh.lab.timing.JoinUsage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +51,50 @@ class RunReportTest {
     assertThat(Files.readString(directory.resolve("report.html")))
         .contains("&lt;script>", "&lt;b>one", "Feed of device 1", "two (2) 50% busy", "Airtime")
         .doesNotContain("<script", "<b>one", "http", "NaN", "Infinity");
+  }
+
+  @Test
+  void reportsWhereTheTimeOfAFeedGoes(@TempDir Path directory) throws IOException {
+    TestHistory history =
+        new TestHistory("profile: field")
+            .publishVideo()
+            .showVideo(2, 0, 200, 1, 10)
+            .showVideo(3, 0, 200, 1, 300)
+            .showVideo(4, 20, 200, 1, 40)
+            .showVideo(5, 0, 200, 1, 400)
+            .add(
+                new HistoryEvent.AlertSend(0, 1, "fight", false),
+                new HistoryEvent.AlertSaved(20, 1, "fight", "id"),
+                new HistoryEvent.AlertShow(15, 2, "fight", "id", false),
+                new HistoryEvent.AlertShow(45, 5, "fight", "id", false));
+    List.of(2, 3, 4, 5).forEach(device -> history.add(new HistoryEvent.Watch(0, device, 1)));
+    VenueSurvey survey = new VenueSurvey();
+    survey.recordJoinUsages(
+        List.of(
+            new JoinUsage(2, 1, 0, 10, 1, 0, 0, 0), new JoinUsage(3, 1, 0, 300, 30, 217, 3, 1)));
+
+    RunReport.publish(
+        history.scenario, history.check(), survey, directory, new PrintWriter(new StringWriter()));
+
+    JsonNode feed = new ObjectMapper().readTree(directory.resolve("timing.json").toFile()).get(0);
+    assertThat(feed.get("phases"))
+        .extracting(
+            phase -> phase.get("name").asText(),
+            phase -> phase.get("p50_ms").asInt(),
+            phase -> phase.get("max_ms").asInt())
+        .containsExactly(
+            tuple("alert_saved", 20, 20),
+            tuple("alert_shown", 15, 45),
+            tuple("guard_join", 300, 540),
+            tuple("screen_join", 400, 400));
+    assertThat(feed.get("slowest_viewers"))
+        .extracting(join -> join.get("device").asInt(), join -> join.get("delay").asText())
+        .containsExactly(
+            tuple(4, "capture"), tuple(5, "transfer"), tuple(3, "core"), tuple(2, "transfer"));
+    assertThat(feed.at("/viewers/0/limit_ms").asDouble()).isBetween(4.0, 4.2);
+    assertThat(directory.resolve("report.html"))
+        .content()
+        .contains("7.5% computing, 2.5% in the kernel, 70.0% waiting for a core, 20.0% waiting");
   }
 
   @Test
