@@ -138,6 +138,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [scenario-actions](design/scenario-actions.md): Scenario actions for what the pages do.
 - [real-time-emulator](design/real-time-emulator.md): Running the venue as real processes.
 - [distributed-medium](design/distributed-medium.md): Deciding the medium on every host.
+- [crisis-on-processes](design/crisis-on-processes.md): What saturates an emulator host in a crisis, and the full-size runs.
 - [field-hosts](design/field-hosts.md): The field profile on many hosts.
 - [checker](design/checker.md): The promise checker.
 - [run-reports](design/run-reports.md): Explaining a run.

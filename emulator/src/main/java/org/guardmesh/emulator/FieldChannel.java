@@ -89,7 +89,9 @@ final class FieldChannel implements Channel {
     airborneFrames.add(frames[sender]);
     for (Transmission other : airborneFrames) {
       FrameReception reception = receptions[other.sender()];
-      if (reception != null && canInterfere(other, sender, radio.transmitStartUs)) {
+      if (reception != null
+          && reception.stations.length > 0
+          && canInterfere(other, sender, radio.transmitStartUs)) {
         reception.addInterferer(frames[sender], propagation);
       }
     }
@@ -101,9 +103,11 @@ final class FieldChannel implements Channel {
     propagation.advanceTo(timeUs);
     FrameReception reception = senseFrame(frames[sender], timeUs);
     receptions[sender] = reception;
-    for (Transmission other : airborneFrames) {
-      if (canInterfere(other, sender, timeUs)) {
-        reception.addInterferer(other, propagation);
+    if (reception.stations.length > 0) {
+      for (Transmission other : airborneFrames) {
+        if (canInterfere(other, sender, timeUs)) {
+          reception.addInterferer(other, propagation);
+        }
       }
     }
     for (int index = 0; index < reception.stations.length; index++) {

@@ -30,9 +30,6 @@ final class FrameReception {
   }
 
   void addInterferer(Transmission other, FieldPropagation propagation) {
-    if (stations.length == 0) {
-      return;
-    }
     ReceivedPowers powers =
         propagation.findPowers(other, stations, FieldParameters.SENSITIVITY_DBM);
     if (powers.count > 0) {

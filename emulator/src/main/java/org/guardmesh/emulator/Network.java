@@ -141,6 +141,20 @@ public final class Network<P> {
         Arrays.stream(stations).filter(index -> venue.stations().get(index).hasRadio()).toArray());
   }
 
+  /** Reports the frames that win the channel in this network, for {@link #replayFrame}. */
+  public void setAirFrameObserver(AirFrameObserver airFrameObserver) {
+    radio.setAirFrameObserver(airFrameObserver);
+  }
+
+  /**
+   * Puts a frame on the air that has won the channel in another network. It is sensed and it
+   * interferes, but it does not contend and is not delivered. It starts now, or when {@code sender}
+   * has ended its present exchange.
+   */
+  public void replayFrame(int sender, int rateMbps, int frameBits) {
+    radio.replayFrame(sender, rateMbps, frameBits);
+  }
+
   /**
    * Returns false if walls or shadowing keep {@code station} from sensing the frames that {@code
    * sender} sends now. It may return true at any distance.

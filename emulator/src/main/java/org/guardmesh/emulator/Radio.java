@@ -36,6 +36,8 @@ final class Radio<P> implements RadioModel<P> {
   /** Keys hold time, kind and station, so the order of events is total and needs no objects. */
   private final LongHeap events = new LongHeap();
 
+  private AirFrameObserver airFrameObserver = (initiator, sender, rateMbps, frameBits) -> {};
+
   Radio(
       Transceiver<P>[] transceivers,
       Scheduler clock,
@@ -95,6 +97,25 @@ final class Radio<P> implements RadioModel<P> {
   @Override
   public void addForeignBurst(int station, long endUs) {
     transceivers[station].addChannelBusy(clock.getTimeUs(), endUs, clock.getTimeUs());
+  }
+
+  @Override
+  public void setAirFrameObserver(AirFrameObserver observer) {
+    airFrameObserver = observer;
+  }
+
+  @Override
+  public void replayFrame(int sender, int rateMbps, int frameBits) {
+    Transceiver<P> radio = transceivers[sender];
+    long timeUs = clock.getTimeUs();
+    long freeUs = radio.transmitEndUs + Timing.DETECTION_US;
+    if (timeUs < freeUs || radio.activeQueue != null || radio.acknowledging != Transceiver.NONE) {
+      clock.schedule(
+          Math.max(freeUs, timeUs + Timing.SLOT_US),
+          () -> replayFrame(sender, rateMbps, frameBits));
+    } else {
+      startFrame(sender, rateMbps, frameBits);
+    }
   }
 
   @Override
@@ -187,6 +208,13 @@ final class Radio<P> implements RadioModel<P> {
   }
 
   private void transmit(int station, int rateMbps, int frameBits) {
+    int addressee = transceivers[station].acknowledging;
+    airFrameObserver.onFrameStart(
+        addressee == Transceiver.NONE ? station : addressee, station, rateMbps, frameBits);
+    startFrame(station, rateMbps, frameBits);
+  }
+
+  private void startFrame(int station, int rateMbps, int frameBits) {
     Transceiver<P> radio = transceivers[station];
     long timeUs = clock.getTimeUs();
     radio.startTransmission(timeUs, Timing.getFrameUs(frameBits, rateMbps));

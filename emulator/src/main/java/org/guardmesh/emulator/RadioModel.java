@@ -37,4 +37,14 @@ public interface RadioModel<P> {
 
   /** Makes a radio sense a foreign burst from now until {@code endUs}. */
   void addForeignBurst(int station, long endUs);
+
+  /** See {@link Network#setAirFrameObserver}. Only the built-in model runs on several hosts. */
+  default void setAirFrameObserver(AirFrameObserver observer) {
+    throw new UnsupportedOperationException("this radio model does not report its frames");
+  }
+
+  /** See {@link Network#replayFrame}. */
+  default void replayFrame(int sender, int rateMbps, int frameBits) {
+    throw new UnsupportedOperationException("this radio model does not replay frames");
+  }
 }

@@ -2,7 +2,6 @@ package org.guardmesh.lab.run;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -31,6 +31,16 @@ final class Arbiter implements AutoCloseable {
   /** The interval at which the model runs. A node is woken at most once for each tick. */
   static final long TICK_US = 250;
 
+  /** A model that is behind serves the nodes and the other hosts after each such interval. */
+  private static final long MAX_STEP_US = 1_000;
+
+  /** A batch leaves this much of its frames' delay for the transit. */
+  private static final long TRANSIT_ALLOWANCE_US = 30_000;
+
+  private static final long AIRTIME_BATCH_US =
+      NetworkReplica.AIRTIME_DELAY_US - TRANSIT_ALLOWANCE_US;
+  private static final long AIR_FRAME_BATCH_US =
+      NetworkReplica.AIR_FRAME_DELAY_US - TRANSIT_ALLOWANCE_US;
   private static final long WATERMARK_PERIOD_US = 100_000;
 
   private final RunPlan plan;
@@ -49,8 +59,8 @@ final class Arbiter implements AutoCloseable {
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Distributor> distributorsByShard = new ConcurrentHashMap<>();
   private final Histogram modelLagUs = new Histogram(2);
-  private final List<String> lostPeers = new ArrayList<>();
-  private long modelTimeUs = Long.MIN_VALUE;
+  private final List<String> lostPeers = new CopyOnWriteArrayList<>();
+  private volatile long modelTimeUs;
   private long watermarkUs = Long.MIN_VALUE / 2;
   private boolean hasRealTimePriority;
   private volatile boolean isClosed;
@@ -66,6 +76,7 @@ final class Arbiter implements AutoCloseable {
     this.plan = plan;
     this.clock = clock;
     this.history = history;
+    modelTimeUs = plan.scenario().getStartUs();
     replica =
         new NetworkReplica(
             plan, signals, history == null ? event -> {} : history::addEvent, new ReplicaOutput());
@@ -126,6 +137,16 @@ final class Arbiter implements AutoCloseable {
         });
   }
 
+  /** Returns the time that the model has reached. It does not wait for the model's thread. */
+  long getModelTimeUs() {
+    return modelTimeUs;
+  }
+
+  /** Returns the hosts whose connection has ended. It does not wait for the model's thread. */
+  List<String> listLostPeers() {
+    return List.copyOf(lostPeers);
+  }
+
   CompletableFuture<ArbiterResult> measure() {
     return callOnModelThread(
         () ->
@@ -133,7 +154,7 @@ final class Arbiter implements AutoCloseable {
                 Histograms.encode(modelLagUs),
                 Histograms.encode(replica.getTransitUs()),
                 replica.getLocalReceptionCount(),
-                List.copyOf(lostPeers),
+                listLostPeers(),
                 hasRealTimePriority));
   }
 
@@ -170,11 +191,7 @@ final class Arbiter implements AutoCloseable {
     hasRealTimePriority = RealTimePriority.requestForCurrentThread();
     long tickEndNs = System.nanoTime();
     while (!isClosed) {
-      for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
-        task.run();
-      }
-      // Before the model too, so that the other hosts do not wait for this one's work.
-      peers.flush();
+      processInbox();
       if (clock.hasEpoch()) {
         runModel(Math.min(clock.getTimeUs(), plan.scenario().getEndUs()));
       }
@@ -183,19 +200,29 @@ final class Arbiter implements AutoCloseable {
     }
   }
 
+  private void processInbox() {
+    for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+      task.run();
+    }
+    peers.flush();
+  }
+
   private void runModel(long timeUs) {
-    if (timeUs <= Math.max(modelTimeUs, plan.scenario().getStartUs())) {
+    long startUs = modelTimeUs;
+    if (timeUs <= startUs) {
       return;
     }
-    replica.runUntil(timeUs);
-    distributorsByShard.values().forEach(Distributor::flush);
-    peers.flush();
-    if (modelTimeUs >= 0) {
-      // Each tick that a stall has replaced counts as a sample of its own.
-      modelLagUs.recordValueWithExpectedInterval(
-          Math.max(clock.getTimeUs() - modelTimeUs, 0), TICK_US);
+    while (modelTimeUs < timeUs && !isClosed) {
+      long stepEndUs = Math.min(timeUs, modelTimeUs + MAX_STEP_US);
+      replica.runUntil(stepEndUs);
+      modelTimeUs = stepEndUs;
+      distributorsByShard.values().forEach(Distributor::flush);
+      processInbox();
     }
-    modelTimeUs = timeUs;
+    if (startUs >= 0) {
+      // Each tick that a stall has replaced counts as a sample of its own.
+      modelLagUs.recordValueWithExpectedInterval(Math.max(clock.getTimeUs() - startUs, 0), TICK_US);
+    }
     if (history != null && timeUs >= watermarkUs + WATERMARK_PERIOD_US) {
       watermarkUs = timeUs;
       CompletableFuture<Long> recordedUntil =
@@ -231,7 +258,16 @@ final class Arbiter implements AutoCloseable {
   private final class ReplicaOutput implements NetworkReplica.Output {
     @Override
     public void forward(int hostIndex, Submission submission) {
-      peers.write(hostIndex, MessageKind.SUBMISSION, submission::write, submission.hasPayload());
+      peers.write(
+          hostIndex,
+          MessageKind.SUBMISSION,
+          submission::write,
+          submission.hasPayload() ? 0 : AIRTIME_BATCH_US);
+    }
+
+    @Override
+    public void forwardAirFrame(int hostIndex, AirFrame frame) {
+      peers.write(hostIndex, MessageKind.AIR_FRAME, frame::write, AIR_FRAME_BATCH_US);
     }
 
     @Override
@@ -250,7 +286,7 @@ final class Arbiter implements AutoCloseable {
                 delivery
                     .datagram()
                     .write(body.writeLong(lagUs).writeInt(shardIndex).writeShort(receiverId)),
-            true);
+            0);
       }
     }
   }
@@ -267,6 +303,10 @@ final class Arbiter implements AutoCloseable {
                 replica.submitRemote(submission);
                 addToReference(submission);
               });
+        }
+        case AIR_FRAME -> {
+          AirFrame frame = AirFrame.read(body);
+          inbox.add(() -> replica.submitAirFrame(frame));
         }
         case DELIVERY -> {
           // The first host's lag counts, and the transit does not.
@@ -289,9 +329,9 @@ final class Arbiter implements AutoCloseable {
 
     @Override
     public void onPeerLost(int hostIndex) {
+      lostPeers.add(plan.hosts().names().get(hostIndex));
       inbox.add(
           () -> {
-            lostPeers.add(plan.hosts().names().get(hostIndex));
             // On the first host, the coordinator powers the devices off as it records their crash.
             if (history == null) {
               plan.listShards(hostIndex).stream()

@@ -1,5 +1,6 @@
 package org.guardmesh.lab.run;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -10,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +44,8 @@ public final class Cluster implements AutoCloseable {
   private final Map<Integer, Shard> shardsByDeviceId = new HashMap<>();
   private final List<Shard> shards = new CopyOnWriteArrayList<>();
   private final Thread shutdownHook = new Thread(this::stop, "cluster-shutdown");
+  private final EventLoop monitorLoop = Threads.createEventLoop("monitor");
+  private final Queue<OverloadWarning> warnings = new ConcurrentLinkedQueue<>();
   private final HostResources host;
   private final SharedClock clock;
   private @Nullable HistoryMerger history;
@@ -160,6 +165,11 @@ public final class Cluster implements AutoCloseable {
     return RunResult.Lag.of(Stream.of(result.join().modelLag()));
   }
 
+  /** Removes and returns the warnings of all hosts so far. Only the first host gets them. */
+  public List<OverloadWarning> takeWarnings() {
+    return Stream.generate(warnings::poll).takeWhile(Objects::nonNull).toList();
+  }
+
   /** Adds an action, usually at {@link #getTimeS}, to a scenario that is running on one host. */
   public void scheduleAction(Action action) {
     if (action instanceof Action.NetworkChange change) {
@@ -202,7 +212,7 @@ public final class Cluster implements AutoCloseable {
     }
     arbiter = new Arbiter(plan, clock, host.getSignals(), history, outcome);
     if (history != null) {
-      coordinator = new Coordinator(plan, clock, arbiter, history, outcome);
+      coordinator = new Coordinator(plan, clock, arbiter, history, warnings::add, outcome);
     }
     InetSocketAddress address =
         coordinator != null ? coordinator.getAddress() : plan.hosts().resolveCoordinator();
@@ -211,6 +221,31 @@ public final class Cluster implements AutoCloseable {
       shards.add(shard);
       shardPlan.devices().forEach(device -> shardsByDeviceId.put(device.id(), shard));
     }
+    startMonitor(plan);
+  }
+
+  private void startMonitor(RunPlan plan) {
+    OverloadSampler sampler =
+        new OverloadSampler(
+            clock, getArbiter(), shards.stream().map(Shard::getDistributor).toList());
+    OverloadMonitor monitor =
+        new OverloadMonitor(
+            plan.hosts().names().get(plan.hosts().localIndex()),
+            coordinator != null ? warnings::add : shards.get(0)::sendWarning);
+    long endUs = plan.scenario().getEndUs();
+    long lastSampleUs = endUs + TimeUnit.MILLISECONDS.toMicros(OverloadSampler.PERIOD_MS);
+    var unused =
+        monitorLoop.scheduleWithFixedDelay(
+            Threads.wrapTask(
+                outcome,
+                () -> {
+                  if (clock.hasEpoch() && clock.getTimeUs() <= lastSampleUs) {
+                    monitor.checkSample(sampler.takeSample(endUs));
+                  }
+                }),
+            0,
+            OverloadSampler.PERIOD_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   private synchronized void stop() {
@@ -219,6 +254,7 @@ public final class Cluster implements AutoCloseable {
     }
     isStopped = true;
     outcome.completeExceptionally(new IOException("the run was interrupted"));
+    Threads.stopEventLoop(monitorLoop);
     if (coordinator != null) {
       coordinator.close();
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class Coordinator implements AutoCloseable {
   private final SharedClock clock;
   private final Arbiter arbiter;
   private final HistoryMerger history;
+  private final Consumer<OverloadWarning> warningListener;
   private final CompletableFuture<RunResult> outcome;
   private final EventLoop loop = Threads.createEventLoop("coordinator");
   private final InetSocketAddress address;
@@ -48,12 +50,14 @@ final class Coordinator implements AutoCloseable {
       SharedClock clock,
       Arbiter arbiter,
       HistoryMerger history,
+      Consumer<OverloadWarning> warningListener,
       CompletableFuture<RunResult> outcome)
       throws IOException {
     this.plan = plan;
     this.clock = clock;
     this.arbiter = arbiter;
     this.history = history;
+    this.warningListener = warningListener;
     this.outcome = outcome;
     try {
       address =
@@ -160,6 +164,11 @@ final class Coordinator implements AutoCloseable {
         case WATERMARK -> {
           lastHeardUs = body.readLong();
           history.setWatermark(joined.index(), lastHeardUs / 1000.0);
+        }
+        case WARNING -> {
+          boolean hasLostFrames = body.readBoolean();
+          warningListener.accept(
+              new OverloadWarning(body.toString(StandardCharsets.UTF_8), hasLostFrames));
         }
         case CLOCK ->
             connection.send(

@@ -13,9 +13,13 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -54,6 +58,9 @@ final class Distributor {
   private final List<Port> pendingPorts = new ArrayList<>();
   private final List<Delivery> pendingDeliveries = new ArrayList<>();
 
+  private final Set<Integer> emulatorPorts = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Integer> nodePortsById = new ConcurrentHashMap<>();
+
   /** From a transmission's arrival in the model to the end of the writes to the nodes' sockets. */
   private final Histogram lagUs = new Histogram(2);
 
@@ -70,19 +77,38 @@ final class Distributor {
   InetSocketAddress openPort(int deviceId) {
     Port port = new Port(deviceId);
     portsById[deviceId] = port;
-    return (InetSocketAddress)
-        new Bootstrap()
-            .group(loop)
-            .channel(NioDatagramChannel.class)
-            .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new FixedRecvByteBufAllocator(EmulatorRecords.MAX_BATCH_BYTES))
-            .handler(port)
-            .bind(Endpoint.HOST, 0)
-            .syncUninterruptibly()
-            .channel()
-            .localAddress();
+    InetSocketAddress address =
+        (InetSocketAddress)
+            new Bootstrap()
+                .group(loop)
+                .channel(NioDatagramChannel.class)
+                .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
+                .option(
+                    ChannelOption.RECVBUF_ALLOCATOR,
+                    new FixedRecvByteBufAllocator(EmulatorRecords.MAX_BATCH_BYTES))
+                .handler(port)
+                .bind(Endpoint.HOST, 0)
+                .syncUninterruptibly()
+                .channel()
+                .localAddress();
+    emulatorPorts.add(address.getPort());
+    return address;
+  }
+
+  /** Returns the UDP ports that the nodes send to. Any thread may call this. */
+  Collection<Integer> getEmulatorPorts() {
+    return emulatorPorts;
+  }
+
+  /** Returns the UDP ports that the nodes last sent from. Any thread may call this. */
+  Collection<Integer> getNodePorts() {
+    return nodePortsById.values();
+  }
+
+  /** Returns the arrival time of the oldest unwritten delivery. Any thread may call this. */
+  long getOldestArrivalUs() {
+    Delivery oldest = deliveries.peek();
+    return oldest == null ? Long.MAX_VALUE : oldest.arrivalUs();
   }
 
   /** Queues a delivery until {@link #flush}. Any thread may call both. */
@@ -151,7 +177,10 @@ final class Distributor {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
       channel = context.channel();
-      nodeAddress = packet.sender();
+      if (!packet.sender().equals(nodeAddress)) {
+        nodeAddress = packet.sender();
+        nodePortsById.put(deviceId, nodeAddress.getPort());
+      }
       EmulatorRecords.readAll(packet.content().nioBuffer(), this::submitRecord);
     }
 

@@ -3,6 +3,7 @@ package org.guardmesh.lab.run;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.guardmesh.emulator.FieldParameters;
 import org.guardmesh.emulator.LinkType;
 import org.guardmesh.emulator.Network;
 import org.guardmesh.emulator.Point;
@@ -18,8 +19,12 @@ final class InterestMap {
   enum Interest {
     NONE,
     /**
-     * The frame's size and time: it interferes at the host's radios, or defers senders that they
-     * sense.
+     * The {@link AirFrame}s of its exchange: the sender is too far to contend with the host's
+     * radios, but it interferes at them, or defers senders that they sense.
+     */
+    INTERFERENCE,
+    /**
+     * The frame's size and time, with which it contends for the channel around the host's radios.
      */
     AIRTIME,
     /** The whole datagram, at once: a device of the host may receive or sense it. */
@@ -35,6 +40,7 @@ final class InterestMap {
   private final Placement placement;
   private final double payloadRangeM;
   private final double airtimeRangeM;
+  private final double interferenceRangeM;
   private final int[] radios;
   private final Interest[] lanInterests;
   private final Interest[] uplinkInterests;
@@ -48,7 +54,9 @@ final class InterestMap {
     this.network = network;
     this.placement = placement;
     payloadRangeM = venue.radio().computeSenseRangeM();
-    airtimeRangeM = Math.max(2 * payloadRangeM, venue.radio().computeInterferenceRangeM());
+    // The field profile's sense range has a margin for shadowing, and spans over three mean ranges.
+    airtimeRangeM = venue.radio() instanceof FieldParameters ? payloadRangeM : 2 * payloadRangeM;
+    interferenceRangeM = venue.radio().computeInterferenceRangeM();
     List<Station> stations = venue.stations();
     radios = IntStream.range(0, stations.size()).filter(i -> stations.get(i).hasRadio()).toArray();
     lanInterests = new Interest[hostCount];
@@ -94,6 +102,8 @@ final class InterestMap {
           interests[hostIndex] = Interest.PAYLOAD;
         } else if (distanceM <= airtimeRangeM) {
           interests[hostIndex] = Interest.AIRTIME;
+        } else if (distanceM <= interferenceRangeM && interests[hostIndex] == Interest.NONE) {
+          interests[hostIndex] = Interest.INTERFERENCE;
         }
       }
     }

@@ -7,8 +7,8 @@ import java.util.SplittableRandom;
  * the model is already past that time.
  *
  * <p>Frames that are queued at one instant collide. A late datagram is therefore delayed by a
- * random part of a tick, and those behind it keep a quarter of their spacing, which catches up;
- * otherwise batching would cause collisions that the nodes did not.
+ * random part of a tick, and those behind it keep three quarters of their spacing, which catches
+ * up; otherwise batching would cause collisions that the nodes did not.
  */
 final class LateFrameSpacer {
   private final SplittableRandom random;
@@ -23,7 +23,7 @@ final class LateFrameSpacer {
     if (dueUs >= Math.max(modelTimeUs, lastEntryUs)) {
       lastEntryUs = dueUs;
     } else if (lastEntryUs >= modelTimeUs) {
-      lastEntryUs += Math.max(dueUs - lastDueUs, 0) / 4;
+      lastEntryUs += Math.max(dueUs - lastDueUs, 0) * 3 / 4;
     } else {
       lastEntryUs = modelTimeUs + random.nextLong(Arbiter.TICK_US);
     }

@@ -24,14 +24,18 @@ enum MessageKind {
   EVENT,
   /** Shard: a time before which it records no more events. */
   WATERMARK,
+  /** Shard: whether frames were lost (8 bits), and the text of an {@link OverloadWarning}. */
+  WARNING,
   /** Shard: its {@link ShardResult}, as JSON. */
   RESULT,
   /** Arbiter: a {@link Submission}. */
   SUBMISSION,
+  /** Arbiter: an {@link AirFrame}. */
+  AIR_FRAME,
   /** First host's arbiter: its lag, the shard (32 bits), the receiver, and a {@link Submission}. */
   DELIVERY,
   /** Arbiter: device and power state. */
   POWER,
-  /** Arbiter: nothing. It ends each batch, which may be empty. */
+  /** Arbiter: nothing, once a second. */
   HEARTBEAT
 }

@@ -21,8 +21,9 @@ import org.guardmesh.node.net.EmulatorSignals;
  *
  * <p>All copies have the same seed and script, and therefore the same positions, shadowing and
  * faults. Each also gets the datagrams of the other hosts' nearby senders, which contend, collide
- * and are lost in it like those of its own. The first host's copy decides the uplinks for all. This
- * class has no clock and no sockets, and is not thread-safe.
+ * and are lost in it like those of its own. Distant senders' frames are only replayed as they went
+ * on the air, because the cost of contention grows with the square of the load. The first host's
+ * copy decides the uplinks for all. This class has no clock and no sockets, and is not thread-safe.
  */
 final class NetworkReplica {
   /**
@@ -31,9 +32,16 @@ final class NetworkReplica {
    */
   static final long AIRTIME_DELAY_US = 80_000;
 
+  /**
+   * The same for an {@link AirFrame}. Nearly every host gets those, so their batches are longer.
+   */
+  static final long AIR_FRAME_DELAY_US = 200_000;
+
   /** Takes what a replica has for other hosts and for nodes. */
   interface Output {
     void forward(int hostIndex, Submission submission);
+
+    void forwardAirFrame(int hostIndex, AirFrame frame);
 
     /** Takes a delivery for a shard of this host or, from an uplink, of any host. */
     void deliver(int shardIndex, Delivery delivery);
@@ -51,6 +59,8 @@ final class NetworkReplica {
 
   /** For each shard, the spacer of its datagrams with a payload, and of those without. */
   private final LateFrameSpacer[][] spacers;
+
+  private final LateFrameSpacer[] airFrameSpacersByHost;
 
   private final int[][] receiverIdsByShard;
   private final byte[][] signalsDbmByShard;
@@ -73,6 +83,7 @@ final class NetworkReplica {
         Arrays.stream(localStations).anyMatch(index -> venue.stations().get(index).hasRadio());
     if (plan.hosts().names().size() > 1) {
       network.setLocalStations(localStations);
+      network.setAirFrameObserver(this::forwardAirFrame);
     }
     interests = new InterestMap(venue, network, placement, plan.hosts().names().size());
     signals = new SignalWriter(network, placement, hostIndex, signalFile);
@@ -81,6 +92,8 @@ final class NetworkReplica {
     for (LateFrameSpacer[] pair : spacers) {
       Arrays.setAll(pair, unused -> new LateFrameSpacer(random));
     }
+    airFrameSpacersByHost = new LateFrameSpacer[plan.hosts().names().size()];
+    Arrays.setAll(airFrameSpacersByHost, unused -> new LateFrameSpacer(random));
     receiverIdsByShard =
         plan.shards().stream().map(shard -> new int[shard.devices().size()]).toArray(int[][]::new);
     signalsDbmByShard =
@@ -98,7 +111,8 @@ final class NetworkReplica {
     Interest[] interestsByHost =
         interests.findInterests(placement.getStation(submission.senderId()), submission.linkType());
     for (int index = 0; index < interestsByHost.length; index++) {
-      if (interestsByHost[index] == Interest.NONE) {
+      if (interestsByHost[index] == Interest.NONE
+          || interestsByHost[index] == Interest.INTERFERENCE) {
         continue;
       }
       if (index == hostIndex) {
@@ -120,6 +134,14 @@ final class NetworkReplica {
     if (entryUs >= 0 && submission.hasPayload()) {
       transitUs.recordValue(entryUs - submission.sendTimeUs());
     }
+  }
+
+  /** Takes a frame of a distant sender. */
+  void submitAirFrame(AirFrame frame) {
+    clock.schedule(
+        airFrameSpacersByHost[frame.hostIndex()].chooseEntryUs(
+            frame.startUs() + AIR_FRAME_DELAY_US, clock.getTimeUs()),
+        () -> network.replayFrame(frame.sender(), frame.rateMbps(), frame.frameBits()));
   }
 
   void setPowerState(int deviceId, PowerState state) {
@@ -148,6 +170,19 @@ final class NetworkReplica {
   /** Returns the radio frames handed to this host's devices, from time 0 on. */
   long getLocalReceptionCount() {
     return localReceptionCount;
+  }
+
+  private void forwardAirFrame(int initiator, int sender, int rateMbps, int frameBits) {
+    if (placement.getHostIndex(initiator) != hostIndex) {
+      return;
+    }
+    AirFrame frame = new AirFrame(network.getTimeUs(), hostIndex, sender, rateMbps, frameBits);
+    Interest[] interestsByHost = interests.findInterests(initiator, LinkType.RADIO);
+    for (int index = 0; index < interestsByHost.length; index++) {
+      if (interestsByHost[index] == Interest.INTERFERENCE) {
+        output.forwardAirFrame(index, frame);
+      }
+    }
   }
 
   private long scheduleEntry(Submission submission) {

@@ -5,13 +5,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.guardmesh.core.platform.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * thread writes and flushes.
  */
 final class PeerLinks implements AutoCloseable {
-  /** The longest wait of a message that is not urgent. Packets cost more than bytes do. */
-  private static final long BATCH_US = 50_000;
+  private static final long HEARTBEAT_PERIOD_S = 1;
 
-  private static final long HEARTBEAT_PERIOD_US = 1_000_000;
+  /**
+   * The limit on this host's writes. Above it, a link's messages share a write, where they would
+   * otherwise queue as packets in the hosts' network. See journal/design/crisis-on-processes.md.
+   */
+  private static final int MAX_WRITES_PER_SECOND =
+      Integer.getInteger("guardmesh.max_writes_per_second", 4_000);
+
+  private static final int MAX_WRITE_BURST = 64;
 
   /** Receives the other hosts' input on one event loop. */
   interface Listener {
@@ -36,8 +47,15 @@ final class PeerLinks implements AutoCloseable {
   private final EventLoop loop = Threads.createRealTimeEventLoop("peers");
   private final Map<Integer, Link> linksByHost = new ConcurrentHashMap<>();
   private final List<Link> links = new CopyOnWriteArrayList<>();
+  private final TokenBucket writeTokens = new TokenBucket(MAX_WRITES_PER_SECOND, MAX_WRITE_BURST);
+  private final long startUs = SharedClock.getLocalTimeUs();
+
+  /** The links that wait for a token, the oldest first. */
+  private final Set<Link> dueLinks = new LinkedHashSet<>();
+
   private final AtomicBoolean isConnecting = new AtomicBoolean();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private long lastFlushUs = startUs;
 
   /** Listens for the hosts that follow this one in the list of hosts. */
   PeerLinks(RunPlan plan, Listener listener) throws IOException {
@@ -53,6 +71,13 @@ final class PeerLinks implements AutoCloseable {
         throw failure;
       }
     }
+    // On the event loop, so that a host whose model is overloaded does not count as lost.
+    var unused =
+        loop.scheduleAtFixedRate(
+            () -> links.forEach(link -> link.connection.send(MessageKind.HEARTBEAT, body -> {})),
+            HEARTBEAT_PERIOD_S,
+            HEARTBEAT_PERIOD_S,
+            TimeUnit.SECONDS);
     completeIfConnected();
   }
 
@@ -73,25 +98,33 @@ final class PeerLinks implements AutoCloseable {
     return connected;
   }
 
-  /** Queues a message for the next {@link #flush} if it is urgent, and otherwise for a batch. */
-  void write(int hostIndex, MessageKind kind, Consumer<ByteBuf> bodyWriter, boolean isUrgent) {
+  /**
+   * Queues a message for a {@link #flush} within {@code maxWaitUs}. Packets cost more than bytes.
+   */
+  void write(int hostIndex, MessageKind kind, Consumer<ByteBuf> bodyWriter, long maxWaitUs) {
     Link link = linksByHost.get(hostIndex);
     if (link != null) {
-      link.write(kind, bodyWriter, isUrgent);
+      link.write(kind, bodyWriter, maxWaitUs);
     }
   }
 
   void writeToAll(MessageKind kind, Consumer<ByteBuf> bodyWriter) {
-    links.forEach(link -> link.write(kind, bodyWriter, true));
+    links.forEach(link -> link.write(kind, bodyWriter, 0));
   }
 
   void flush() {
-    long timeUs = SharedClock.getLocalTimeUs();
+    lastFlushUs = SharedClock.getLocalTimeUs();
     for (Link link : links) {
-      if (timeUs >= link.flushDueUs) {
-        link.flushDueUs = timeUs + HEARTBEAT_PERIOD_US;
-        link.connection.send(MessageKind.HEARTBEAT, body -> {});
+      if (lastFlushUs >= link.flushDueUs) {
+        dueLinks.add(link);
       }
+    }
+    Iterator<Link> oldestFirst = dueLinks.iterator();
+    while (oldestFirst.hasNext() && writeTokens.tryTake(1, lastFlushUs - startUs)) {
+      Link link = oldestFirst.next();
+      oldestFirst.remove();
+      link.flushDueUs = Long.MAX_VALUE;
+      link.connection.flush();
     }
   }
 
@@ -131,7 +164,7 @@ final class PeerLinks implements AutoCloseable {
   /** The connection to one host. */
   private final class Link implements Connection.Listener {
     final Connection connection;
-    long flushDueUs = Long.MIN_VALUE;
+    long flushDueUs = Long.MAX_VALUE;
     private @Nullable Integer hostIndex;
 
     Link(Channel channel) {
@@ -147,10 +180,9 @@ final class PeerLinks implements AutoCloseable {
       }
     }
 
-    void write(MessageKind kind, Consumer<ByteBuf> bodyWriter, boolean isUrgent) {
+    void write(MessageKind kind, Consumer<ByteBuf> bodyWriter, long maxWaitUs) {
       connection.write(kind, bodyWriter);
-      flushDueUs =
-          isUrgent ? Long.MIN_VALUE : Math.min(flushDueUs, SharedClock.getLocalTimeUs() + BATCH_US);
+      flushDueUs = Math.min(flushDueUs, lastFlushUs + maxWaitUs);
     }
 
     @Override

@@ -26,18 +26,16 @@ import org.guardmesh.lab.scenario.ScenarioWriter;
 /** A real-process run that shows its progress, and writes and checks its results. */
 public final class ProcessRun {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final int WARNING_POLLS_PER_INTERVAL = 20;
   private static final String LOST_HOSTS_DIRECTORY = "with-lost-hosts";
-
-  /** Half of the limit on a voice frame's age. */
-  private static final double MAX_STALL_MS = 200;
 
   private ProcessRun() {}
 
   /**
    * Runs this host's part of {@code scenario}.
    *
-   * @return whether the promises and the required limits hold; on another host than the first,
-   *     which does the checking, always true
+   * @return whether the promises and the required limits hold, and the emulator lost no frame; on
+   *     another host than the first, which does the checking, always true
    */
   public static boolean execute(
       Scenario scenario,
@@ -59,12 +57,11 @@ public final class ProcessRun {
     ScenarioWriter.writeScenario(scenario, outputDirectory.resolve("resolved"));
     Path historyFile = outputDirectory.resolve(HistoryWriter.FILE_NAME);
     RunResult result;
+    List<OverloadWarning> warnings;
     printProgress(scenario, Double.NEGATIVE_INFINITY, options.hosts().names(), progress);
     try (HistoryWriter history = new HistoryWriter(historyFile);
         Cluster cluster = Cluster.launch(scenario, outputDirectory, options, history)) {
-      while (!cluster.waitForEnd(PROGRESS_INTERVAL)) {
-        printProgress(scenario, cluster.getTimeS(), cluster.listPendingHosts(), progress);
-      }
+      warnings = followRun(scenario, cluster, progress);
       result = cluster.getResult();
     }
     // The check follows the run, because its state would lengthen the arbiter's garbage
@@ -72,11 +69,35 @@ public final class ProcessRun {
     Checker checker = new Checker(scenario);
     HistoryReader.readHistory(historyFile, checker);
     CheckResult check = checker.finish();
-    writeMeasurements(result, outputDirectory);
+    writeMeasurements(result, warnings, outputDirectory);
     RunReport.publish(scenario, check, result.survey(), outputDirectory, out);
     printMeasurements(result, out);
     reportHostLosses(scenario, result.hostLosses(), outputDirectory, out);
-    return check.isPassed();
+    boolean hasDrops = warnings.stream().anyMatch(OverloadWarning::hasLostFrames);
+    if (hasDrops) {
+      out.println("The emulator's sockets dropped datagrams: this run's results are not valid.");
+    }
+    return check.isPassed() && !hasDrops && result.brokenLinks().isEmpty();
+  }
+
+  /** Prints the progress and each warning until the run ends, and returns the warnings. */
+  private static List<OverloadWarning> followRun(
+      Scenario scenario, Cluster cluster, PrintWriter progress) throws IOException {
+    List<OverloadWarning> warnings = new ArrayList<>();
+    for (int pollCount = 1; ; pollCount++) {
+      boolean hasEnded =
+          cluster.waitForEnd(PROGRESS_INTERVAL.dividedBy(WARNING_POLLS_PER_INTERVAL));
+      for (OverloadWarning warning : cluster.takeWarnings()) {
+        progress.println("Warning: " + warning.text());
+        warnings.add(warning);
+      }
+      if (hasEnded) {
+        return warnings;
+      }
+      if (pollCount % WARNING_POLLS_PER_INTERVAL == 0) {
+        printProgress(scenario, cluster.getTimeS(), cluster.listPendingHosts(), progress);
+      }
+    }
   }
 
   /** Prints the lag and the nodes' usage, and says so if the timings are not valid. */
@@ -115,7 +136,7 @@ public final class ProcessRun {
             100 * cpu.getMax(),
             memory.getAverage(),
             memory.getMax()));
-    if (result.modelLag().maxMs() > MAX_STALL_MS) {
+    if (result.modelLag().maxMs() > OverloadMonitor.MAX_STALL_MS) {
       out.println(
           String.format(
               Locale.ROOT,
@@ -175,7 +196,8 @@ public final class ProcessRun {
             state));
   }
 
-  private static void writeMeasurements(RunResult result, Path outputDirectory) throws IOException {
+  private static void writeMeasurements(
+      RunResult result, List<OverloadWarning> warnings, Path outputDirectory) throws IOException {
     Map<String, Object> harness = new LinkedHashMap<>();
     harness.put("kept_real_time", result.hasKeptRealTime());
     harness.put("lag", result.lag());
@@ -186,6 +208,7 @@ public final class ProcessRun {
     harness.put("receptions", result.receptionCount());
     harness.put("replayed_receptions", result.replayedReceptionCount());
     harness.put("broken_links", result.brokenLinks());
+    harness.put("warnings", warnings);
     harness.put("clock_error_ms", result.clockErrorMs());
     harness.put("last_start_s", result.lastStartS());
     harness.put("lost_hosts", result.hostLosses());

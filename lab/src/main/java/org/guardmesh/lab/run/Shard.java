@@ -1,6 +1,7 @@
 package org.guardmesh.lab.run;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -81,6 +82,17 @@ final class Shard implements Connection.Listener, AutoCloseable {
 
   CompletableFuture<Endpoint> getEndpoint(int deviceId) {
     return devices.getDevice(deviceId).getEndpoint();
+  }
+
+  Distributor getDistributor() {
+    return distributor;
+  }
+
+  /** Sends a warning to the first host. Any thread may call this. */
+  void sendWarning(OverloadWarning warning) {
+    coordinator.send(
+        MessageKind.WARNING,
+        body -> ByteBufUtil.writeUtf8(body.writeBoolean(warning.hasLostFrames()), warning.text()));
   }
 
   void scheduleAction(Action action) {

@@ -66,6 +66,46 @@ class NetworkReplicaTest {
     assertThat(receptionCounts.get(1)).isCloseTo(receptionCounts.get(0), withinPercentage(2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, false", "40, true"})
+  void hostsThatReplayDistantFramesDeliverAsMuchAsOneModel(int framesPerSecond, boolean isUnicast)
+      throws IOException {
+    Scenario scenario =
+        new TestVenue().addGuardGrid(40, 5, 10).parseScenario(HEADER + "profile: field");
+    List<Integer> receptionCounts = new ArrayList<>();
+    for (int hostCount : new int[] {1, 10}) {
+      VirtualHosts hosts = new VirtualHosts(scenario, hostCount);
+      SplittableRandom random = new SplittableRandom(1);
+      for (int id = 1; id <= 200; id++) {
+        for (int count = 0; count < framesPerSecond * 2; count++) {
+          int neighborId = id % 2 == 0 ? id - 1 : id + 1;
+          hosts.submit(random.nextLong(2_000_000), id, LinkType.RADIO, isUnicast ? neighborId : 0);
+        }
+      }
+      receptionCounts.add(hosts.run().size());
+      assertThat(IntStream.of(hosts.airFrameCounts).sum() > 0).isEqualTo(hostCount > 1);
+    }
+    assertThat(receptionCounts.get(1)).isCloseTo(receptionCounts.get(0), withinPercentage(2));
+  }
+
+  @Test
+  void aDistantHostGetsEachDataFrameAndAcknowledgementOnce() throws IOException {
+    Scenario scenario =
+        new TestVenue()
+            .addGuard(0, 0)
+            .addGuard(1, 0)
+            .addGuard(150, 0)
+            .parseScenario(HEADER + "profile: field");
+    VirtualHosts hosts = new VirtualHosts(scenario, 3);
+    for (long timeUs = 0; timeUs < 1_000_000; timeUs += 10_000) {
+      hosts.submit(timeUs, 1, LinkType.RADIO, 2);
+    }
+    hosts.run();
+
+    assertThat(hosts.forwardCounts).containsExactly(0, 100, 0);
+    assertThat(hosts.airFrameCounts).containsExactly(0, 0, 200);
+  }
+
   @Test
   void aFieldHostThatCannotSenseASenderGetsOnlyItsAirtime() throws IOException {
     Scenario scenario =
@@ -147,10 +187,12 @@ class NetworkReplicaTest {
 
     private final int[] forwardCounts;
     private final int[] payloadCounts;
+    private final int[] airFrameCounts;
 
     VirtualHosts(Scenario scenario, int hostCount) throws IOException {
       forwardCounts = new int[hostCount];
       payloadCounts = new int[hostCount];
+      airFrameCounts = new int[hostCount];
       List<String> names = IntStream.range(0, hostCount).mapToObj(String::valueOf).toList();
       EmulatorSignals signals = new EmulatorSignals(directory.resolve("signals.bin"));
       placement = new Placement(RunPlan.create(scenario, new Hosts(names, 0, 0, false)));
@@ -188,6 +230,13 @@ class NetworkReplicaTest {
       payloadCounts[hostIndex] += submission.hasPayload() ? 1 : 0;
       clock.schedule(
           clock.getTimeUs() + TRANSIT_US, () -> replicas.get(hostIndex).submitRemote(submission));
+    }
+
+    @Override
+    public void forwardAirFrame(int hostIndex, AirFrame frame) {
+      airFrameCounts[hostIndex]++;
+      clock.schedule(
+          clock.getTimeUs() + TRANSIT_US, () -> replicas.get(hostIndex).submitAirFrame(frame));
     }
 
     @Override
