@@ -14,9 +14,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.guardmesh.gateway.camera.CameraConnector;
+import org.guardmesh.gateway.camera.CameraSettings;
 import org.guardmesh.gateway.connector.Connector;
 import org.guardmesh.gateway.headset.HeadsetConnector;
 import org.guardmesh.gateway.headset.HeadsetSettings;
+import org.guardmesh.gateway.rtsp.RtspConnector;
+import org.guardmesh.gateway.rtsp.RtspSettings;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.input.InputException;
@@ -42,6 +46,8 @@ public final class Gateway implements AutoCloseable {
   /** Returns the parser of each configuration block, by its key. */
   private static Map<String, Function<YamlMapping, Connector>> createParsers() {
     Map<String, Function<YamlMapping, Connector>> parsers = new TreeMap<>();
+    parsers.put("cameras", block -> new CameraConnector(CameraSettings.read(block)));
+    parsers.put("rtsp", block -> new RtspConnector(RtspSettings.read(block)));
     return parsers;
   }
 

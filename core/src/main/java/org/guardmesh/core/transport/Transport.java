@@ -177,9 +177,28 @@ public final class Transport {
 
   /** Creates a stream of which this node is the source. */
   public StreamWriter open(MediaProfile profile, FlowClass flowClass, String label) {
-    int bootTag = new WireReader(context.getBootId()).readInt();
-    Stream stream =
-        streams.add(StreamId.create(context.getDeviceId(), bootTag, openedCount++, profile), true);
+    return open(
+        StreamId.create(context.getDeviceId(), getBootTag(), openedCount++, profile),
+        flowClass,
+        label);
+  }
+
+  /** Creates a video stream of this node's fixed camera {@code number}, or with 0 of its own. */
+  public StreamWriter openVideo(int number, FlowClass flowClass, String codec) {
+    return number == 0
+        ? open(MediaProfile.VIDEO, flowClass, codec)
+        : open(
+            StreamId.createForCamera(context.getDeviceId(), getBootTag(), openedCount++, number),
+            flowClass,
+            codec);
+  }
+
+  private int getBootTag() {
+    return new WireReader(context.getBootId()).readInt();
+  }
+
+  private StreamWriter open(long id, FlowClass flowClass, String label) {
+    Stream stream = streams.add(id, true);
     stream.getState().setLabel(label);
     return createWriter(stream, flowClass);
   }

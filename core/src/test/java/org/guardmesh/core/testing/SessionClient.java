@@ -113,6 +113,11 @@ public final class SessionClient implements SessionListener {
   }
 
   @Override
+  public void onCameraDemand(int source, boolean isDemanded) {
+    events.add((isDemanded ? "demanded " : "undemanded ") + source);
+  }
+
+  @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
     speech.add(talkgroup + ": " + new String(frame.payload(), StandardCharsets.UTF_8));
   }

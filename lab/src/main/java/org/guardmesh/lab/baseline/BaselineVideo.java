@@ -10,6 +10,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.FixedCameraApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -160,6 +161,11 @@ final class BaselineVideo implements VideoApi {
   @Override
   public List<Integer> getPinnedSources() {
     return List.of();
+  }
+
+  @Override
+  public FixedCameraApi getFixedCameras() {
+    throw new UnsupportedOperationException("a baseline has no fixed cameras");
   }
 
   @Override

@@ -35,12 +35,26 @@ public final class IncidentJson {
         "open", incident.isOpen(),
         "talkgroup", incident.getTalkgroup(),
         "alerts", incident.alerts().stream().map(Entry::id).toList(),
+        "open_alerts",
+            incident.alerts().stream()
+                .filter(alert -> incident.openIds().contains(alert.id()))
+                .map(IncidentJson::formatAlert)
+                .toList(),
         "unacknowledged", List.copyOf(incident.unacknowledgedIds()),
         "owner", formatChange(incident.owner()),
         "outcome", formatChange(incident.outcome()),
         "notes", incident.notes().stream().map(IncidentJson::formatChange).toList(),
         "dispatches", incident.dispatches().stream().map(Entry::id).toList(),
         "responders", incident.responders().stream().map(IncidentJson::formatResponder).toList());
+  }
+
+  private static Map<String, ?> formatAlert(Entry alert) {
+    return Json.createObject(
+        "id", alert.id(),
+        "sender", alert.sender(),
+        "emergency", alert.content().isEmergency(),
+        "post", AlertJson.formatPoint(alert.post()),
+        "position", AlertJson.formatPosition(alert.content().position()));
   }
 
   private static @Nullable Map<String, ?> formatChange(@Nullable Entry change) {

@@ -2,6 +2,7 @@ package org.guardmesh.node.api;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.guardmesh.core.service.video.FeedId;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -15,6 +16,7 @@ public final class MediaFrames {
   private static final byte VIDEO = 1;
   private static final byte VOICE = 2;
   private static final byte PREVIEW = 3;
+  private static final byte FIXED_CAMERA_VIDEO = 4;
   private static final int COMMON_HEADER_BYTES = 28;
   private static final int VIDEO_HEADER_BYTES = COMMON_HEADER_BYTES + Long.BYTES;
 
@@ -23,7 +25,7 @@ public final class MediaFrames {
   /** A decoded message. {@code source} is 0 in a message from a client. */
   public sealed interface Message permits Video, Voice, Still {}
 
-  /** A video frame. */
+  /** A video frame. {@code source} is a {@link FeedId}. */
   public record Video(int source, VideoFrame frame) implements Message {}
 
   /** A voice frame. */
@@ -36,20 +38,23 @@ public final class MediaFrames {
 
   /** Returns the bytes that precede the payload, so that the payload need not be copied. */
   public static byte[] encodeVideoHeader(int source, VideoFrame frame) {
-    return ByteBuffer.allocate(VIDEO_HEADER_BYTES)
-        .put(VIDEO)
-        .put((byte) frame.layer())
-        .putShort((short) source)
-        .putLong(frame.number())
-        .putLong(frame.captureTimeUs())
-        .putLong(source == 0 ? 0 : frame.getDeadlineUs())
-        .putLong(frame.reference())
-        .array();
+    boolean isFixedCamera = FeedId.isFixedCamera(source);
+    ByteBuffer header =
+        ByteBuffer.allocate(VIDEO_HEADER_BYTES + (isFixedCamera ? 1 : 0))
+            .put(isFixedCamera ? FIXED_CAMERA_VIDEO : VIDEO)
+            .put((byte) frame.layer())
+            .putShort((short) source)
+            .putLong(frame.number())
+            .putLong(frame.captureTimeUs())
+            .putLong(FeedId.getDeviceId(source) == 0 ? 0 : frame.getDeadlineUs())
+            .putLong(frame.reference());
+    return (isFixedCamera ? header.put((byte) FeedId.getCameraNumber(source)) : header).array();
   }
 
   public static byte[] encodeVideo(int source, VideoFrame frame) {
-    return ByteBuffer.allocate(VIDEO_HEADER_BYTES + frame.payload().length)
-        .put(encodeVideoHeader(source, frame))
+    byte[] header = encodeVideoHeader(source, frame);
+    return ByteBuffer.allocate(header.length + frame.payload().length)
+        .put(header)
         .put(frame.payload())
         .array();
   }
@@ -93,9 +98,16 @@ public final class MediaFrames {
     long number = message.getLong();
     long captureTimeUs = message.getLong();
     message.getLong(); // The deadline follows from the capture time.
-    if (type == VIDEO) {
+    if (type == VIDEO || type == FIXED_CAMERA_VIDEO) {
       requireBytes(message, Long.BYTES, "reference");
       long reference = message.getLong();
+      if (type == FIXED_CAMERA_VIDEO) {
+        requireBytes(message, 1, "camera number");
+        source = FeedId.create(source, Byte.toUnsignedInt(message.get()));
+        if (!FeedId.isFixedCamera(source)) {
+          throw new IllegalArgumentException("the camera number must be 1 to 255, not 0");
+        }
+      }
       byte[] payload = readBytes(message, message.remaining());
       return new Video(
           source, new VideoFrame(number, layerOrNameLength, reference, captureTimeUs, payload));
@@ -109,7 +121,8 @@ public final class MediaFrames {
       return new Still(source, new Preview(number, captureTimeUs, payload));
     }
     throw new IllegalArgumentException(
-        "the first byte must be 1 (video), 2 (voice) or 3 (preview), not " + type);
+        "the first byte must be 1 (video), 2 (voice), 3 (preview) or 4 (a fixed camera's video), not "
+            + type);
   }
 
   private static void requireBytes(ByteBuffer message, int byteCount, String field) {

@@ -23,6 +23,7 @@ import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.presence.DeviceHealth;
 import org.guardmesh.core.service.presence.PresenceService;
+import org.guardmesh.core.service.video.FeedId;
 import org.guardmesh.node.net.Network;
 import org.guardmesh.node.rtp.InputStatus;
 import org.guardmesh.node.rtp.RtpGateway;
@@ -280,6 +281,7 @@ public final class NodeReports {
   Map<String, ?> describeFeeds() {
     List<?> feeds =
         mesh.getVideo().getFeeds().stream()
+            .filter(feed -> !FeedId.isFixedCamera(feed.source()))
             .map(
                 feed ->
                     Json.createObject(
@@ -290,6 +292,19 @@ public final class NodeReports {
                         "forwarding", feed.isForwarding()))
             .toList();
     return Json.createObject("feeds", feeds, "pinned_sources", mesh.getVideo().getPinnedSources());
+  }
+
+  Map<String, ?> describeCameras() {
+    return formatList(
+        "cameras",
+        mesh.getVideo().getFixedCameras().listCameras(),
+        camera ->
+            Json.createObject(
+                "source", camera.source(),
+                "device", FeedId.getDeviceId(camera.source()),
+                "number", FeedId.getCameraNumber(camera.source()),
+                "name", camera.name(),
+                "error", camera.error()));
   }
 
   private Roster getRoster() {

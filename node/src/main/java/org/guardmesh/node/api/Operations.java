@@ -72,6 +72,7 @@ final class Operations {
     addReport("neighbors", reports::describeNeighbors);
     addReport("routes", reports::describeRoutes);
     addReport("feeds", reports::describeFeeds);
+    addReport("cameras", reports::describeCameras);
     addReport("counters", () -> Json.createObject("counters", reports.getCounters()));
     add("set_pinned", "POST /pin", List.of("source", "pinned"), this::setPinned);
     new ReplayOperations(new SpeechHistory(sessions, getDirectory()), mesh.getContext())

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.guardmesh.core.crypto.Member;
+import org.guardmesh.core.service.video.FeedId;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of an API request, with typed getters whose errors name the field. */
@@ -116,6 +117,15 @@ final class Request {
     return (int) getLong(name, 1, Member.MAX_ID);
   }
 
+  /** Returns a device's ID or a fixed camera's source. */
+  int getSource(String name) throws ApiException {
+    int source = (int) getLong(name, 1, FeedId.MAX_VALUE);
+    if (FeedId.getDeviceId(source) == 0) {
+      throw createValueError(name, "a device ID or the source of a fixed camera");
+    }
+    return source;
+  }
+
   Set<Integer> getDeviceIds(String name) throws ApiException {
     if (getValue(name) instanceof List<?> items
         && items.stream()
@@ -167,6 +177,15 @@ final class Request {
       return new Request(object, namePrefix + name + ".");
     }
     throw createValueError(name, "an object");
+  }
+
+  List<Request> getObjects(String name) throws ApiException {
+    if (getValue(name) instanceof List<?> items && items.stream().allMatch(Map.class::isInstance)) {
+      return items.stream()
+          .map(item -> new Request((Map<?, ?>) item, namePrefix + name + "."))
+          .toList();
+    }
+    throw createValueError(name, "an array of objects");
   }
 
   ApiException createValueError(String name, String expected) {

@@ -30,7 +30,14 @@ final class RosterJson {
     List<?> devices =
         roster.listMembers().stream().map(member -> formatDevice(directory, member)).toList();
     return Json.createObject(
-        "devices", devices, "talkgroups", talkgroups, "staff_count", roster.listStaff().size());
+        "devices",
+        devices,
+        "talkgroups",
+        talkgroups,
+        "staff_count",
+        roster.listStaff().size(),
+        "may_watch",
+        directory.mayWatch(deviceId));
   }
 
   static Map<String, @Nullable Object> formatDevice(Directory directory, Member member) {

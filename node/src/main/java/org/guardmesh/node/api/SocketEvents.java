@@ -15,6 +15,7 @@ import java.util.Map;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.alert.AlertApi;
+import org.guardmesh.core.service.video.FeedId;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.Audience;
@@ -166,6 +167,18 @@ final class SocketEvents implements SessionListener {
   @Override
   public void onKeyframeRequest() {
     sendJson(Json.createObject("event", "keyframe_request"));
+  }
+
+  @Override
+  public void onCameraDemand(int source, boolean isDemanded) {
+    sendJson(
+        Json.createObject(
+            "event",
+            "camera_demand",
+            "number",
+            FeedId.getCameraNumber(source),
+            "demanded",
+            isDemanded));
   }
 
   void setMakingPreviews(boolean isMakingPreviews) {

@@ -9,11 +9,14 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.api.session.ClientSession;
 import org.guardmesh.core.platform.RefusedException;
+import org.guardmesh.core.service.video.FeedId;
+import org.guardmesh.core.service.video.FixedCameraApi.FixedCamera;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -42,8 +45,13 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
         request -> session.subscribeAlerts(request.getString("cursor", "")));
     add("publish", List.of("codec", "previews"), this::publish);
     add("unpublish", List.of(), request -> session.stopPublishing());
+    add("set_cameras", List.of("cameras", "codec"), this::setCameras);
     add("watch", List.of("source", "previews"), this::watch);
-    add("unwatch", List.of("source"), request -> session.unwatch(request.getDeviceId("source")));
+    add("unwatch", List.of("source"), request -> session.unwatch(request.getSource("source")));
+    add(
+        "request_keyframe",
+        List.of("source"),
+        request -> session.requestKeyframe(request.getSource("source")));
     add(
         "listen",
         List.of("enabled"),
@@ -171,9 +179,26 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
     events.setMakingPreviews(isMakingPreviews);
   }
 
+  private void setCameras(Request request) throws ApiException, RefusedException {
+    List<FixedCamera> cameras = new ArrayList<>();
+    for (Request camera : request.getObjects("cameras")) {
+      camera.rejectFieldsOtherThan(List.of("number", "name", "error"));
+      int number = (int) camera.getLong("number", 1, FeedId.MAX_CAMERA_NUMBER);
+      cameras.add(
+          new FixedCamera(
+              getCameraSource(number), camera.getString("name"), camera.getString("error", "")));
+    }
+    session.setCameras(cameras, request.getString("codec"));
+  }
+
+  private int getCameraSource(int number) {
+    return FeedId.create(services.sessions().getProtocol().getContext().getDeviceId(), number);
+  }
+
   private void watch(Request request) throws ApiException, RefusedException {
-    int source = request.getDeviceId("source");
-    events.setPreviewsEnabled(source, request.getBoolean("previews", false));
+    int source = request.getSource("source");
+    boolean hasPreviews = request.getBoolean("previews", false);
+    events.setPreviewsEnabled(source, hasPreviews && !FeedId.isFixedCamera(source));
     session.watch(source);
   }
 
@@ -199,13 +224,19 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
     try {
       if (message instanceof MediaFrames.Video video) {
         VideoFrame frame = video.frame();
-        session.publishFrame(
+        VideoFrame checkedFrame =
             new VideoFrame(
                 frame.number(),
                 frame.layer(),
                 frame.reference(),
                 checkCaptureTime(frame.captureTimeUs()),
-                frame.payload()));
+                frame.payload());
+        if (FeedId.isFixedCamera(video.source())) {
+          session.publishCameraFrame(
+              getCameraSource(FeedId.getCameraNumber(video.source())), checkedFrame);
+        } else {
+          session.publishFrame(checkedFrame);
+        }
       } else if (message instanceof MediaFrames.Voice voice) {
         VoiceFrame frame = voice.frame();
         session.sendVoice(

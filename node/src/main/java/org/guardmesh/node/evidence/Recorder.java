@@ -19,6 +19,7 @@ import org.guardmesh.core.service.footage.FootageRequester;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.core.service.footage.RecorderStatus;
 import org.guardmesh.core.service.presence.PresenceService;
+import org.guardmesh.core.service.video.FeedId;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceFrame;
@@ -128,8 +129,11 @@ public final class Recorder implements SessionListener, AutoCloseable {
   private void selectFeeds() {
     Map<Integer, VideoApi.Feed> live = new HashMap<>();
     for (VideoApi.Feed feed : sessions.getProtocol().getVideo().getFeeds()) {
-      live.put(feed.source(), feed);
-      feeds.putIfAbsent(feed.source(), new Feed());
+      // The venue's video system records its fixed cameras.
+      if (!FeedId.isFixedCamera(feed.source())) {
+        live.put(feed.source(), feed);
+        feeds.putIfAbsent(feed.source(), new Feed());
+      }
     }
     Set<Integer> emergencySenders =
         live.size() <= settings.maxFeedCount() ? Set.of() : listEmergencySenders();

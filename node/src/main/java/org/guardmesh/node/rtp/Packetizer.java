@@ -2,15 +2,13 @@ package org.guardmesh.node.rtp;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.wire.WireWriter;
 import org.guardmesh.node.codec.H264Units;
 import org.guardmesh.node.codec.VideoCodec;
-import org.jspecify.annotations.Nullable;
 
 /** Splits pictures into RTP payloads. */
-final class Packetizer {
-  static final int VIDEO_CLOCK_RATE_HZ = 90_000;
+public final class Packetizer {
+  public static final int VIDEO_CLOCK_RATE_HZ = 90_000;
 
   /** Leaves room for tunnel headers within an Ethernet frame. */
   private static final int MAX_CHUNK_BYTES = 1184;
@@ -21,27 +19,34 @@ final class Packetizer {
   private int pictureId;
 
   /** The payloads of one picture. */
-  record Payloads(int payloadType, List<byte[]> chunks) {}
+  public record Payloads(int payloadType, List<byte[]> chunks) {}
 
   private interface DescriptorWriter {
     void writeDescriptor(WireWriter writer, boolean isFirst, boolean isLast);
   }
 
-  /** Returns null for a codec that has no payload format here. */
-  @Nullable Payloads splitPicture(VideoCodec codec, VideoFrame frame) {
-    pictureId++;
+  /** Returns the payload type of {@code codec}, or 0 if it has no payload format here. */
+  public static int getPayloadType(VideoCodec codec) {
     return switch (codec) {
-      case VP8 ->
-          new Payloads(
-              96,
-              split(
-                  frame.payload(),
-                  0,
-                  (writer, isFirst, isLast) -> writeVp8Descriptor(writer, isFirst)));
-      case H264 -> new Payloads(97, splitH264(frame.payload()));
-      case VP9 -> new Payloads(98, splitVp9(frame));
-      case AV1, UNKNOWN -> null;
+      case VP8 -> 96;
+      case H264 -> 97;
+      case VP9 -> 98;
+      case AV1, UNKNOWN -> 0;
     };
+  }
+
+  /** {@code codec} must have a {@link #getPayloadType payload type}. */
+  public Payloads splitPicture(VideoCodec codec, boolean isKeyframe, byte[] picture) {
+    pictureId++;
+    List<byte[]> chunks =
+        switch (codec) {
+          case VP8 ->
+              split(picture, 0, (writer, isFirst, isLast) -> writeVp8Descriptor(writer, isFirst));
+          case H264 -> splitH264(picture);
+          case VP9 -> splitVp9(isKeyframe, picture);
+          case AV1, UNKNOWN -> throw new IllegalArgumentException(codec + " has no payload format");
+        };
+    return new Payloads(getPayloadType(codec), chunks);
   }
 
   /** RFC 7741, section 4.2: extended, with a 15-bit picture ID. */
@@ -52,10 +57,10 @@ final class Packetizer {
   }
 
   /** RFC 9628, section 4.2: a 15-bit picture ID, and the predicted, begin and end bits. */
-  private List<byte[]> splitVp9(VideoFrame frame) {
-    int flags = frame.isKeyframe() ? 0x80 : 0xc0;
+  private List<byte[]> splitVp9(boolean isKeyframe, byte[] picture) {
+    int flags = isKeyframe ? 0x80 : 0xc0;
     return split(
-        frame.payload(),
+        picture,
         0,
         (writer, isFirst, isLast) -> {
           writer.writeU8(flags | (isFirst ? 0x08 : 0) | (isLast ? 0x04 : 0));

@@ -71,11 +71,12 @@ final class VideoOutput implements SessionListener {
     } else if (frame.captureTimeUs() - keyframeUs > MAX_KEYFRAME_INTERVAL_US) {
       requestKeyframe();
     }
-    Packetizer.Payloads payloads = packetizer.splitPicture(codec, frame);
-    if (payloads == null) {
+    if (Packetizer.getPayloadType(codec) == 0) {
       gateway.counters.increment(RtpCounter.RTP_DROPPED_UNSUPPORTED);
       return;
     }
+    Packetizer.Payloads payloads =
+        packetizer.splitPicture(codec, frame.isKeyframe(), frame.payload());
     // Capture times are bounds that can step back, and a receiver drops frames that do not advance.
     previousTimeUs = Math.max(frame.captureTimeUs(), previousTimeUs + MIN_FRAME_INTERVAL_US);
     int remaining = payloads.chunks().size();

@@ -230,9 +230,9 @@ class FrameAssemblerTest extends InputFixture {
     byte[] slice = new byte[5000];
     Arrays.fill(slice, (byte) 0x65);
     slice[1] = (byte) 0x88;
-    VideoFrame frame = new VideoFrame(0, 0, -1, 0, H264Units.joinUnits(List.of(slice)));
+    byte[] picture = H264Units.joinUnits(List.of(slice));
 
-    sendPicture(new Packetizer().splitPicture(VideoCodec.H264, frame).chunks());
+    sendPicture(new Packetizer().splitPicture(VideoCodec.H264, true, picture).chunks());
     advanceTime(100_000);
 
     assertThat(frames.get(0).isKeyframe()).isTrue();

@@ -298,6 +298,7 @@ final class StubNode implements AutoCloseable {
           Map.of("guards", listNearestGuards((Integer) request.get("device")));
       case "get_photo" -> Map.of("jpeg", createPhoto());
       case "get_incidents" -> IncidentJson.formatList(incidents.listIncidents(), 50, true);
+      case "get_cameras" -> Map.of("cameras", List.of());
       case "get_feeds" -> describeFeeds();
       case "get_alert_status" -> Map.of("id", request.get("id"), "status", "sending");
       case "submit_alert" -> Map.of("id", submitAlert(request), "status", "sending");

@@ -1,9 +1,11 @@
 package org.guardmesh.core.api.session;
 
 import java.util.Collection;
+import java.util.List;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.footage.Discard;
+import org.guardmesh.core.service.video.FixedCameraApi.FixedCamera;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.core.service.voice.VoiceApi;
@@ -91,9 +93,24 @@ public final class ClientSession {
     sessions.getCamera().stop(listener);
   }
 
+  /** Replaces the device's fixed cameras, unless another session publishes them. */
+  public void setCameras(List<FixedCamera> cameras, String codec) throws RefusedException {
+    sessions.getFixedCameras().setCameras(listener, cameras, codec);
+  }
+
+  /** A fixed camera's frames are not footage: the venue's video system records them. */
+  public void publishCameraFrame(int source, VideoFrame frame) throws RefusedException {
+    sessions.getFixedCameras().publishFrame(listener, source, frame);
+  }
+
   /** Requests a feed. Repeating the call restarts this session's delivery at a keyframe. */
   public void watch(int source) throws RefusedException {
     sessions.getFeeds().watch(listener, source);
+  }
+
+  /** Asks a watched source for a keyframe, without interrupting delivery. */
+  public void requestKeyframe(int source) {
+    sessions.getProtocol().getVideo().requestKeyframe(source);
   }
 
   public void unwatch(int source) {
@@ -141,6 +158,7 @@ public final class ClientSession {
     sessions.removeSession(this);
     sessions.getTalkgroups().removeClient(listener);
     stopPublishing();
+    sessions.getFixedCameras().removeClient(listener);
     sessions.getFeeds().unwatchAll(listener);
     sessions.getTalkButtons().releaseAll(listener);
   }

@@ -77,6 +77,11 @@ public final class ProtocolEvents implements ClientListener {
   }
 
   @Override
+  public void onCameraDemand(int source, boolean isDemanded) {
+    add(sessions -> sessions.getFixedCameras().onDemand(source, isDemanded));
+  }
+
+  @Override
   public void onPreview(int source, Preview preview) {
     add(sessions -> sessions.getFeeds().onPreview(source, preview));
   }

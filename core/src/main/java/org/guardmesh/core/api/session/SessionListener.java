@@ -67,6 +67,9 @@ public interface SessionListener {
   /** Asks for one {@link ClientSession#publishPreview preview}. A client need not answer. */
   default void onPreviewRequest() {}
 
+  /** Reports that a fixed camera of this client has gained or lost its viewers. */
+  default void onCameraDemand(int source, boolean isDemanded) {}
+
   /** Delivers a still of a watched source. A refusal of its video stays in force. */
   default void onPreview(int source, Preview preview) {}
 

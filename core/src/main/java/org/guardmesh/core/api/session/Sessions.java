@@ -24,6 +24,7 @@ public final class Sessions {
   private final TalkgroupSelection talkgroups;
   private final WatchedFeeds feeds;
   private final Camera camera;
+  private final FixedCameraSession fixedCameras;
   private final TalkButtons talkButtons;
   private final Pings pings;
   private final List<CaptureListener> captureListeners = new ArrayList<>();
@@ -38,6 +39,7 @@ public final class Sessions {
     talkgroups = new TalkgroupSelection(protocol.getVoice(), protocol.getContext().getConfig());
     feeds = new WatchedFeeds(protocol.getVideo(), events, clockUs, counters);
     camera = new Camera(protocol.getVideo(), protocol::isSuspended);
+    fixedCameras = new FixedCameraSession(protocol.getVideo());
     talkButtons = new TalkButtons(protocol.getVoice(), events, protocol.getContext().getConfig());
     pings = new Pings(protocol.getPing(), clockUs);
   }
@@ -126,6 +128,10 @@ public final class Sessions {
 
   Camera getCamera() {
     return camera;
+  }
+
+  FixedCameraSession getFixedCameras() {
+    return fixedCameras;
   }
 
   TalkButtons getTalkButtons() {

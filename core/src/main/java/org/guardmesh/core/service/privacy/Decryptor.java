@@ -11,6 +11,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Router;
 import org.guardmesh.core.routing.RoutingService;
+import org.guardmesh.core.service.video.FeedId;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,10 @@ final class Decryptor {
     timer.scheduleAt(context.getNowUs());
   }
 
-  /** Passes the plaintext of {@code bytes} to {@code receiver}, now or by {@code deadlineUs}. */
+  /**
+   * Passes the plaintext of {@code bytes} to {@code receiver}, now or by {@code deadlineUs}. A
+   * fixed camera has its device's key.
+   */
   void decrypt(
       int source,
       String label,
@@ -100,7 +104,7 @@ final class Decryptor {
       receiver.onPlaintext(null);
       return;
     }
-    KeyName keyName = new KeyName(source, label, (int) header.keyId());
+    KeyName keyName = new KeyName(FeedId.getDeviceId(source), label, (int) header.keyId());
     long expiryUs = Math.min(deadlineUs, context.getNowUs() + MAX_WAIT_US);
     StreamName stream = new StreamName(source, label);
     FrameQueue queue = queues.computeIfAbsent(stream, unused -> new FrameQueue());

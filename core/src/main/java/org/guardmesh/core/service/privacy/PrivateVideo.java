@@ -12,6 +12,7 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Storage;
 import org.guardmesh.core.platform.Timer;
+import org.guardmesh.core.service.video.FixedCameraApi;
 import org.guardmesh.core.service.video.Preview;
 import org.guardmesh.core.service.video.VideoApi;
 import org.guardmesh.core.service.video.VideoFrame;
@@ -83,8 +84,12 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
     if (frame.layer() == 0 && frame.payload().length > VideoFrame.MAX_PAYLOAD_BYTES) {
       reportOversizedFrame();
     }
+    mesh.publishFrame(encryptFrame(frame));
+  }
+
+  private VideoFrame encryptFrame(VideoFrame frame) throws RefusedException {
     PrivacyService.checkPayloadSize("video", frame.payload(), VideoFrame.MAX_PAYLOAD_BYTES);
-    mesh.publishFrame(replacePayload(frame, encryptIfRestricted(frame.number(), frame.payload())));
+    return replacePayload(frame, encryptIfRestricted(frame.number(), frame.payload()));
   }
 
   @Override
@@ -146,6 +151,33 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   @Override
   public List<Feed> getFeeds() {
     return mesh.getFeeds();
+  }
+
+  @Override
+  public FixedCameraApi getFixedCameras() {
+    return new EncryptedCameras();
+  }
+
+  private final class EncryptedCameras implements FixedCameraApi {
+    @Override
+    public void setCameras(List<FixedCamera> cameras, String codec) throws RefusedException {
+      mesh.getFixedCameras().setCameras(cameras, codec);
+    }
+
+    @Override
+    public List<FixedCamera> listCameras() {
+      return mesh.getFixedCameras().listCameras();
+    }
+
+    @Override
+    public void publishFrame(int source, VideoFrame frame) throws RefusedException {
+      mesh.getFixedCameras().publishFrame(source, encryptFrame(frame));
+    }
+  }
+
+  @Override
+  public void onCameraDemand(int source, boolean isDemanded) {
+    listener.onCameraDemand(source, isDemanded);
   }
 
   @Override

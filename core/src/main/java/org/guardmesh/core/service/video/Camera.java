@@ -1,6 +1,7 @@
 package org.guardmesh.core.service.video;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
@@ -12,15 +13,16 @@ import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
 import org.jspecify.annotations.Nullable;
 
-/** This device as a source: checks its client's frames, and answers viewers and command. */
+/** One camera of this device: checks its client's frames, and answers viewers and command. */
 final class Camera {
   private final NodeContext context;
   private final Transport transport;
   private final FeedDirectory directory;
   private final Router router;
   private final Keyring keyring;
+  private final int source;
   private final BooleanSupplier hasEmergency;
-  private final VideoApi.Listener listener;
+  private final Encoder encoder;
   private @Nullable Publisher publisher;
 
   Camera(
@@ -29,15 +31,21 @@ final class Camera {
       FeedDirectory directory,
       RoutingService routing,
       Keyring keyring,
+      int source,
       BooleanSupplier hasEmergency,
-      VideoApi.Listener listener) {
+      Encoder encoder) {
     this.context = context;
     this.transport = transport;
     this.directory = directory;
     router = routing.getRouter();
     this.keyring = keyring;
+    this.source = source;
     this.hasEmergency = hasEmergency;
-    this.listener = listener;
+    this.encoder = encoder;
+  }
+
+  /** Makes this the camera that command demands, pins and asks to resend. */
+  void registerCommandMessages(RoutingService routing) {
     router.register(
         ResendRequest.TYPE,
         (origin, request, hopCount) -> {
@@ -59,21 +67,24 @@ final class Camera {
             });
   }
 
+  boolean isOn() {
+    return publisher != null;
+  }
+
   /** Turns the camera on, and returns its new stream. */
   Stream start(String codec) throws RefusedException {
     Announcement.checkLabel("codec", codec);
     stop();
-    publisher = new Publisher(context, transport, directory, codec, hasEmergency, listener);
+    publisher =
+        new Publisher(
+            context,
+            transport,
+            directory,
+            FeedId.getCameraNumber(source),
+            codec,
+            hasEmergency,
+            encoder);
     return publisher.getStream();
-  }
-
-  /**
-   * Restarts the camera if {@link Publisher#needsNewStream}, and returns the new stream or null.
-   */
-  @Nullable Stream renewStream(VideoFrame frame) throws RefusedException {
-    return publisher != null && publisher.needsNewStream(frame)
-        ? start(publisher.getStream().getState().getLabel())
-        : null;
   }
 
   void stop() {
@@ -83,7 +94,11 @@ final class Camera {
     publisher = null;
   }
 
-  void publish(VideoFrame frame) throws RefusedException {
+  /** If {@link Publisher#needsNewStream}, first passes a new stream to {@code streamListener}. */
+  void publish(VideoFrame frame, Consumer<Stream> streamListener) throws RefusedException {
+    if (publisher != null && publisher.needsNewStream(frame)) {
+      streamListener.accept(start(publisher.getStream().getState().getLabel()));
+    }
     if (publisher == null) {
       throw new RefusedException(
           "not_publishing", "frame " + frame.number() + " arrived while the camera is off");
@@ -194,9 +209,6 @@ final class Camera {
   }
 
   private void sendReply(int requester, Refusal refusal, @Nullable Announcement announcement) {
-    router.send(
-        requester,
-        TrafficClass.VIDEO_SIGNAL,
-        new FeedReply(context.getDeviceId(), refusal, announcement));
+    router.send(requester, TrafficClass.VIDEO_SIGNAL, new FeedReply(source, refusal, announcement));
   }
 }

@@ -175,7 +175,7 @@ final class CommandPost {
   private void recoverStalledFeed(long nowUs) {
     for (Stream stream : directory.getStreams()) {
       ChunkStore chunks = stream.getChunks();
-      int source = stream.getSource();
+      int source = FeedId.fromStream(stream);
       if (stream.getState().isEnded()
           || stream.isRefused()
           || !sites.isServedByPush(stream.getState())

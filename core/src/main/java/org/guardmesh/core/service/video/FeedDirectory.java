@@ -28,7 +28,7 @@ final class FeedDirectory {
   @Nullable Stream find(int source) {
     Stream latest = null;
     for (Stream stream : streams) {
-      if (stream.getSource() == source
+      if (FeedId.fromStream(stream) == source
           && !stream.getState().isEnded()
           && (latest == null || stream.getState().getAliveUs() >= latest.getState().getAliveUs())) {
         latest = stream;
@@ -37,10 +37,14 @@ final class FeedDirectory {
     return latest;
   }
 
-  /** Returns how many cameras other than {@code own} have started after {@code sinceUs}. */
+  /**
+   * Returns how many devices' own cameras other than {@code own} have started after {@code
+   * sinceUs}.
+   */
   int countStarting(Stream own, long sinceUs) {
     return (int)
         streams.stream()
+            .filter(stream -> !FeedId.isFixedCamera(FeedId.fromStream(stream)))
             .filter(stream -> !stream.equals(own) && isStarting(stream, sinceUs))
             .count();
   }

@@ -9,6 +9,7 @@ import org.guardmesh.core.wire.WireWriter;
  * A viewer's request, which is routed to the source. A one-hop copy lets it stand for every viewer
  * that overhears it.
  *
+ * @param source see {@link FeedId}
  * @param needsKeyframe whether the viewer cannot continue from the keyframes that it knows
  * @param needsAnnouncement whether the viewer knows no stream of the source
  * @param hasLostPicture whether the viewer has already shown the feed, unlike one that joins
@@ -39,10 +40,10 @@ record FeedRequest(
   }
 
   private static FeedRequest decode(WireReader reader) {
-    int source = reader.readU16();
+    int deviceId = reader.readU16();
     int flags = reader.readU8();
     return new FeedRequest(
-        source,
+        FeedId.create(deviceId, (flags & 16) != 0 ? reader.readU8() : 0),
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
@@ -57,12 +58,16 @@ record FeedRequest(
 
   @Override
   public void encode(WireWriter writer) {
-    writer.writeU16(source);
+    writer.writeU16(FeedId.getDeviceId(source));
     writer.writeU8(
         (needsKeyframe ? 1 : 0)
             | (needsAnnouncement ? 2 : 0)
             | (hasLostPicture ? 4 : 0)
-            | (isLeaving ? 8 : 0));
+            | (isLeaving ? 8 : 0)
+            | (FeedId.isFixedCamera(source) ? 16 : 0));
+    if (FeedId.isFixedCamera(source)) {
+      writer.writeU8(FeedId.getCameraNumber(source));
+    }
     writer.writeVarint(keySequence + 1L);
   }
 }

@@ -67,7 +67,7 @@ final class FeedRequestHandler implements Router.Handler<FeedRequest> {
   /** Sends the request of a local viewer. */
   void send(FeedRequest request) {
     if (!recordAttempt(request)) {
-      router.send(request.source(), TrafficClass.VIDEO_SIGNAL, request);
+      router.send(FeedId.getDeviceId(request.source()), TrafficClass.VIDEO_SIGNAL, request);
     } else {
       context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_QUERIES_FLOODED);
       attemptsBySource.remove(request.source());
@@ -101,7 +101,7 @@ final class FeedRequestHandler implements Router.Handler<FeedRequest> {
   }
 
   private void onFlooded(int origin, FeedRequest request) {
-    if (request.source() == context.getDeviceId()) {
+    if (FeedId.getDeviceId(request.source()) == context.getDeviceId()) {
       camera.accept(origin, request);
     } else {
       attemptsBySource.remove(request.source());

@@ -14,7 +14,6 @@ import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.StreamWriter;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
-import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 
 /** This device's camera: announces it, ranks it, and decides which frames go to command. */
@@ -109,16 +108,17 @@ final class Publisher {
       NodeContext context,
       Transport transport,
       FeedDirectory directory,
+      int cameraNumber,
       String codec,
       BooleanSupplier hasEmergency,
-      VideoApi.Listener camera) {
+      Encoder encoder) {
     this.context = context;
     this.transport = transport;
     this.directory = directory;
     this.hasEmergency = hasEmergency;
-    writer = transport.open(MediaProfile.VIDEO, FlowClass.UNREQUESTED_BASE, codec);
+    writer = transport.openVideo(cameraNumber, FlowClass.UNREQUESTED_BASE, codec);
     stream = writer.getStream();
-    previews = new PreviewPublisher(transport.openPreviews(stream), camera::onPreviewRequest);
+    previews = new PreviewPublisher(transport.openPreviews(stream), encoder.previewRequest());
     keyframes =
         new KeyframeScheduler(
             context,
@@ -126,7 +126,7 @@ final class Publisher {
               // Frames that are captured while the encoder responds would collide with the
               // keyframe.
               pausedUntilUs = Math.max(pausedUntilUs, context.getNowUs() + KEYFRAME_PAUSE_US);
-              camera.onKeyframeRequest();
+              encoder.keyframeRequest().run();
             });
     counters = context.getCounters(MediaCounter.class);
     startUs = context.getNowUs();
@@ -320,7 +320,10 @@ final class Publisher {
 
   /** Ranks the feed by who watches it, reserves its airtime, and tells the venue of a change. */
   private void updateAdmission(long nowUs) {
-    if (stream.hasChildren() || (previews.hasSubscribers() && !hasViewerLeft)) {
+    // A fixed camera is on only while it is watched.
+    if (FeedId.isFixedCamera(FeedId.fromStream(stream))
+        || stream.hasChildren()
+        || (previews.hasSubscribers() && !hasViewerLeft)) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;

@@ -30,11 +30,15 @@ public interface VideoApi {
      * deadline. It does not end a refusal.
      */
     void onPreview(int source, Preview preview);
+
+    /** Reports that one of this screen's fixed cameras has gained or lost its viewers. */
+    default void onCameraDemand(int source, boolean isDemanded) {}
   }
 
   /**
    * A live camera that this device knows of.
    *
+   * @param source see {@link FeedId}
    * @param streamId changes with each start of the camera
    * @param codec the publisher's label for the payload format, such as {@code vp8}
    * @param isForwarding whether this device transmits the feed
@@ -76,4 +80,6 @@ public interface VideoApi {
   List<Integer> getPinnedSources();
 
   List<Feed> getFeeds();
+
+  FixedCameraApi getFixedCameras();
 }

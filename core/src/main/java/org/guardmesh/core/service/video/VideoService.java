@@ -24,7 +24,6 @@ import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.Stream;
 import org.guardmesh.core.transport.Transport;
 import org.guardmesh.core.transport.message.Announcement;
-import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.transport.site.CommandSites;
 import org.guardmesh.core.wire.Message;
@@ -36,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class VideoService implements VideoApi, Transport.Listener {
   private static final long SHARING_LIFETIME_US = 100_000;
 
+  /** A fixed camera sends keyframes at its own interval, and no previews. */
+  private static final Encoder IGNORED_REQUESTS = new Encoder(() -> {}, () -> {});
+
   private final NodeContext context;
   private final LinkLayer link;
   private final Router router;
@@ -46,6 +48,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
   private final Map<Integer, Viewer> viewers = new TreeMap<>();
   private final KeyframePrefetcher prefetcher;
   private final Camera camera;
+  private final FixedCameras fixedCameras;
   private final FeedRequestHandler requests;
   private final @Nullable CommandPost commandPost;
 
@@ -69,8 +72,35 @@ public final class VideoService implements VideoApi, Transport.Listener {
     this.keyring = keyring;
     this.listener = listener;
     router = routing.getRouter();
-    camera = new Camera(context, transport, directory, routing, keyring, hasEmergency, listener);
-    requests = new FeedRequestHandler(context, routing, directory, keyring, camera::onRequest);
+    camera =
+        new Camera(
+            context,
+            transport,
+            directory,
+            routing,
+            keyring,
+            context.getDeviceId(),
+            hasEmergency,
+            new Encoder(listener::onKeyframeRequest, listener::onPreviewRequest));
+    camera.registerCommandMessages(routing);
+    fixedCameras =
+        new FixedCameras(
+            context,
+            link,
+            keyring,
+            source ->
+                new Camera(
+                    context,
+                    transport,
+                    directory,
+                    routing,
+                    keyring,
+                    source,
+                    () -> false,
+                    IGNORED_REQUESTS),
+            this::onStreamUpdated,
+            listener);
+    requests = new FeedRequestHandler(context, routing, directory, keyring, this::onRequest);
     commandPost =
         context.getConfig().role() == Role.SCREEN
             ? new CommandPost(
@@ -109,11 +139,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
 
   @Override
   public void publishFrame(VideoFrame frame) throws RefusedException {
-    Stream renewed = camera.renewStream(frame);
-    if (renewed != null) {
-      onStreamUpdated(renewed);
-    }
-    camera.publish(frame);
+    camera.publish(frame, this::onStreamUpdated);
   }
 
   @Override
@@ -187,7 +213,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
   public List<Feed> getFeeds() {
     Map<Integer, Feed> feeds = new TreeMap<>();
     for (Stream stream : directory.getStreams()) {
-      int source = stream.getSource();
+      int source = FeedId.fromStream(stream);
       boolean isPinned =
           commandPost == null
               ? stream.getFlowClass() == FlowClass.PINNED_BASE
@@ -207,17 +233,22 @@ public final class VideoService implements VideoApi, Transport.Listener {
   }
 
   @Override
+  public FixedCameraApi getFixedCameras() {
+    return fixedCameras;
+  }
+
+  @Override
   public void onStreamUpdated(Stream stream) {
     if (directory.add(stream) && commandPost != null) {
-      commandPost.onCameraStarted(stream.getSource());
+      commandPost.onCameraStarted(FeedId.fromStream(stream));
     }
-    withViewer(stream.getSource(), viewer -> viewer.offer(stream));
+    withViewer(FeedId.fromStream(stream), viewer -> viewer.offer(stream));
   }
 
   @Override
   public void onStreamRemoved(Stream stream) {
     directory.remove(stream);
-    withViewer(stream.getSource(), viewer -> viewer.onStreamRemoved(stream));
+    withViewer(FeedId.fromStream(stream), viewer -> viewer.onStreamRemoved(stream));
   }
 
   private void withViewer(int source, Consumer<Viewer> action) {
@@ -240,6 +271,14 @@ public final class VideoService implements VideoApi, Transport.Listener {
     requests.send(request);
   }
 
+  private void onRequest(int origin, FeedRequest request) {
+    if (FeedId.isFixedCamera(request.source())) {
+      fixedCameras.onRequest(origin, request);
+    } else {
+      camera.onRequest(origin, request);
+    }
+  }
+
   private void onRequestOverheard(Neighbor sender, FeedRequest request) {
     requests.onOverheard(request);
     withViewer(request.source(), viewer -> viewer.onRequestOverheard(request));
@@ -254,7 +293,7 @@ public final class VideoService implements VideoApi, Transport.Listener {
 
   private void onReply(FeedReply reply) {
     Announcement announcement = reply.announcement();
-    if (announcement != null && StreamId.getSource(announcement.stream()) == reply.source()) {
+    if (announcement != null && FeedId.fromStream(announcement.stream()) == reply.source()) {
       transport.addAnnouncement(announcement);
     }
     withViewer(reply.source(), viewer -> viewer.onReply(reply.refusal()));

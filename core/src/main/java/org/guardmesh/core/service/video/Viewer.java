@@ -297,6 +297,12 @@ final class Viewer implements ChunkConsumer {
     if (playout != null) {
       playout.advance(null);
     }
+    if (FeedId.isFixedCamera(source)
+        && nowUs - startUs > START_GRACE_US
+        && nowUs - probeUs > FixedCameras.RENEWAL_INTERVAL_US) {
+      // The source stops a fixed camera that nobody requests.
+      sendProbe(nowUs);
+    }
     Refusal refusal = findRefusal(nowUs);
     if (refusal != Refusal.NO_AIRTIME || nowUs - chunkUs < GAP_TIMEOUT_US) {
       sendRequestIfStuck(nowUs);

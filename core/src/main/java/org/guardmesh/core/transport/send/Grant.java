@@ -181,6 +181,8 @@ public final class Grant {
     if (announcement.phase() == Announcement.Phase.ENDED) {
       airtime.getFeeds().remove(stream);
     } else if (StreamId.getProfile(stream).equals(MediaProfile.VIDEO)
+        // Most fixed cameras are watched only on the LAN, so they reserve no airtime.
+        && StreamId.getCameraNumber(stream) == 0
         && airtime
             .getFeeds()
             .update(

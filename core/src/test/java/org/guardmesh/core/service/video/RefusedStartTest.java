@@ -34,9 +34,10 @@ class RefusedStartTest {
             node.context,
             node.transport,
             new FeedDirectory(),
+            0,
             "vp8",
             () -> false,
-            TestNetwork.createSilentListener());
+            new Encoder(() -> {}, () -> {}));
     publisher.publish(
         new VideoFrame(0, 0, VideoFrame.NO_REFERENCE, node.context.getNowUs(), new byte[5_000]));
     node.runForMs(delayMs);

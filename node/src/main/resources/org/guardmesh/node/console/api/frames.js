@@ -6,6 +6,7 @@ export const NO_REFERENCE = -1;
 const KIND_VIDEO = 1;
 const KIND_VOICE = 2;
 const KIND_PREVIEW = 3;
+const KIND_FIXED_CAMERA_VIDEO = 4;
 const HEADER_BYTES = 28;
 const REFERENCE_BYTES = 8;
 
@@ -39,12 +40,15 @@ export function decodeFrame(message) {
     captureTimeUs: Number(view.getBigInt64(12)),
     deadlineUs: Number(view.getBigInt64(20)),
   };
-  if (view.getUint8(0) === KIND_VIDEO) {
+  const isFixedCamera = view.getUint8(0) === KIND_FIXED_CAMERA_VIDEO;
+  if (view.getUint8(0) === KIND_VIDEO || isFixedCamera) {
+    const offset = HEADER_BYTES + REFERENCE_BYTES;
     return {
       ...header,
+      source: header.source + (isFixedCamera ? view.getUint8(offset) << 16 : 0),
       layer: view.getUint8(1),
       reference: Number(view.getBigInt64(HEADER_BYTES)),
-      payload: new Uint8Array(message, HEADER_BYTES + REFERENCE_BYTES),
+      payload: new Uint8Array(message, offset + Number(isFixedCamera)),
     };
   }
   if (view.getUint8(0) === KIND_PREVIEW) {

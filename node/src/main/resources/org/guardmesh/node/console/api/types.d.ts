@@ -205,3 +205,9 @@ export interface Events {
   };
   talk_refused: { talkgroup: string; reason: string };
 }
+
+export interface FixedCamera {
+  source: number;
+  name: string;
+  error: string;
+}

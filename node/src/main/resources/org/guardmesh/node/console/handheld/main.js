@@ -24,6 +24,7 @@ import { OwnIncidents } from "./own-incidents.js";
 import { reportPositions } from "./position-reporter.js";
 import { bindReportForm } from "./report-form.js";
 import { createResponseList } from "./response-list.js";
+import { createShownFeedList } from "./shown-feeds.js";
 import { createTalkPanel } from "./talk-panel.js";
 import { createUnattendedNotice } from "./unattended-notice.js";
 import { Viewer } from "./viewer.js";
@@ -63,6 +64,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => notices.render(),
     createOrderList(session, orderStates),
     createPhotoOrderList(session, orderStates),
+    createShownFeedList(orderStates, viewer),
     createResponseList(session, viewer, notices),
     createNearbyList(session, viewer),
     createUnsentList(

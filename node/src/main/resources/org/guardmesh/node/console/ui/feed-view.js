@@ -1,4 +1,5 @@
 import { scheduleInterval } from "../api/clock.js";
+import { isFixedCamera } from "../api/feeds.js";
 import { FeedPlayer } from "../media/feed-player.js";
 import { PreviewPlayer } from "../media/preview-player.js";
 import { fillSlots, getSlot, setState } from "./dom.js";
@@ -30,14 +31,17 @@ export class FeedView {
   #session;
   #source;
   #root;
+  #name;
   #stopRendering;
 
   /**
    * @param {Session} session
    * @param {number} source
    * @param {HTMLElement} root has the slots `picture`, `name`, `quality` and `reason`
+   * @param {string} [name] replaces the source's
    */
-  constructor(session, source, root) {
+  constructor(session, source, root, name) {
+    this.#name = name;
     const { connection } = (this.#session = session);
     this.#source = source;
     this.#root = root;
@@ -69,10 +73,19 @@ export class FeedView {
       ? `${LAYER_LABELS[quality.layer]} · ${formatAge(quality.ageMs)}`
       : "";
     fillSlots(this.#root, {
-      name: describeSource(this.#session, this.#source),
-      reason: blankReason ? describeReason(blankReason, hasStill) : "",
+      name: this.#name ?? describeSource(this.#session, this.#source),
+      reason: blankReason
+        ? describeReason(this.#findCameraError(blankReason) ?? blankReason, hasStill)
+        : "",
       quality: hasStill ? `Still · ${formatAge(stillAgeMs)}` : videoLabel,
     });
+  }
+
+  /** @param {string} reason */
+  #findCameraError(reason) {
+    if (reason !== "not_publishing" || !isFixedCamera(this.#source)) return undefined;
+    const camera = this.#session.fixedCameras.get(this.#source);
+    return camera?.error || (camera ? "connecting" : "the camera is starting or has failed");
   }
 }
 
@@ -81,7 +94,8 @@ export class FeedView {
  * @param {Session} session
  * @param {number} source
  */
-export function describeSource({ connection, roster, sync }, source) {
+export function describeSource({ connection, roster, sync, fixedCameras }, source) {
+  if (isFixedCamera(source)) return fixedCameras.get(source)?.name ?? "Fixed camera";
   const label = `${roster.getName(source)} · ${roster.getZone(source)}`;
   const mayBeStale = sync.staleReason !== "" || connection.status?.awaiting_assignments;
   return roster.hasStaff && mayBeStale ? `Last known: ${label}` : label;

@@ -88,6 +88,8 @@ async function createSession(requestRender) {
     log,
     outbox,
     requestRender,
+    /** @type {Map<number, import("../api/types.d.ts").FixedCamera>} By source. Only a wall lists them. */
+    fixedCameras: new Map(),
     deliveries: new DeliveryTracker(connection, log),
     sync: new SyncState(connection, contacts, log, device.id, guardLink),
     cues,

@@ -13,6 +13,7 @@ import { createUnsentList } from "../ui/unsent-list.js";
 import { createAlertDetail } from "./alert-detail.js";
 import { createDispatch } from "./dispatch.js";
 import { createEscalation } from "./escalation.js";
+import { createFixedCameraPicker } from "./fixed-cameras.js";
 import { createFixedRadioList } from "./fixed-radios.js";
 import { GuardDialog } from "./guard-dialog.js";
 import { createIncidentDetail } from "./incident-detail.js";
@@ -24,6 +25,7 @@ import { OrderForm } from "./order-form.js";
 import { createOrderPanel } from "./order-panel.js";
 import { createRadioPanel } from "./radio-panel.js";
 import { createRollCall } from "./roll-call.js";
+import { bindShowDialog } from "./show-dialog.js";
 import { createTileGrid } from "./tile-grid.js";
 import { TileSelection } from "./tile-selection.js";
 import { WallState } from "./wall-state.js";
@@ -41,10 +43,12 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const photo = new PhotoView(session.connection);
   bindOperatorName();
   bindIncidentForm(session);
+  bindShowDialog(session);
   return [
     () => state.updateAlerts(),
     createEscalation(session, state),
     createTileGrid(session, state, tiles),
+    createFixedCameraPicker(session, tiles),
     createUnsentList(session),
     createAlertDetail(session, state, tiles, call),
     createIncidentDetail(session, state),

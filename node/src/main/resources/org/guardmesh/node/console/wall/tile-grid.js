@@ -1,4 +1,5 @@
 import { getMonotonicTimeMs, getLocalWallTimeMs, scheduleTimeout } from "../api/clock.js";
+import { isFixedCamera } from "../api/feeds.js";
 import { StoredValue } from "../api/stored-value.js";
 import {
   cloneTemplate,
@@ -152,6 +153,7 @@ export function createTileGrid(session, state, selection) {
   /** @param {number} source */
   function createTile(source) {
     const root = cloneTemplate("tile");
+    getSlot(root, "pin").hidden = isFixedCamera(source);
     getSlot(root, "pin").onclick = () => requestPin(source, !root.matches(".pinned"));
     getSlot(root, "close").onclick = () => selection.close(source);
     bindEnlargement(root, getSlot(root, "enlarge"));

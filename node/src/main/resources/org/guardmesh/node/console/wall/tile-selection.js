@@ -1,6 +1,7 @@
 import { compareByCreation } from "../alerts/alert-log.js";
 import { getMonotonicTimeMs } from "../api/clock.js";
 import { Emitter } from "../api/emitter.js";
+import { isFixedCamera } from "../api/feeds.js";
 import { OPEN_MICROPHONE_MS } from "../api/roster.js";
 /** @import {Entry} from "../api/types.d.ts" */
 /** @import {Incident} from "./incidents.js" */
@@ -186,7 +187,7 @@ export class TileSelection extends Emitter {
     const { liveSources, streamIds, isStale } = this.#state;
     liveSources.forEach((source) => this.#activeAtMs.set(source, nowMs));
     for (const [source, activeAtMs] of this.#activeAtMs) {
-      if (isStale) this.#activeAtMs.set(source, nowMs);
+      if (isStale || isFixedCamera(source)) this.#activeAtMs.set(source, nowMs);
       else if (nowMs - activeAtMs > CAMERA_OFF_TIMEOUT_MS) this.#activeAtMs.delete(source);
     }
     for (const [source, { alerts, streamId }] of this.#closedSources) {

@@ -1,0 +1,248 @@
+package org.guardmesh.gateway.rtsp;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.guardmesh.gateway.client.DeviceClock;
+import org.guardmesh.gateway.client.NodeConnection;
+import org.guardmesh.node.api.MediaFrames;
+import org.guardmesh.node.codec.VideoCodec;
+import org.guardmesh.node.config.NodeSettings;
+import org.guardmesh.node.loop.Log;
+import org.guardmesh.node.rtp.Packetizer;
+
+/** Decides what each path shows, and connects the players to the node's feeds. */
+final class FeedHub implements NodeConnection.Listener {
+  /** The node's limit on one connection's watches. */
+  static final int MAX_FEED_COUNT = 64;
+
+  private static final long UPDATE_INTERVAL_MS = 250;
+
+  private final EventLoop loop;
+  private final RtspSettings settings;
+  private final NodeConnection connection;
+  private final EmergencySlots slots;
+  private final Placeholder placeholder = new Placeholder();
+  private final Map<Integer, WatchedFeed> feedsBySource = new HashMap<>();
+  private final Map<Player, Integer> sourcesByPlayer = new LinkedHashMap<>();
+  private final Map<Integer, VideoCodec> liveCodecsBySource = new HashMap<>();
+  private final Set<Integer> deviceIds = new HashSet<>();
+  private boolean mayWatch;
+  private boolean isPolling;
+
+  FeedHub(EventLoop loop, NodeSettings node, RtspSettings settings) throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    connection = new NodeConnection(loop, node, "rtsp", this);
+    slots = new EmergencySlots(settings.emergencyPathCount());
+  }
+
+  void start() {
+    connection.open();
+    var unused =
+        loop.scheduleWithFixedDelay(this::update, 0, UPDATE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  void stop() {
+    connection.close();
+    feedsBySource.values().forEach(WatchedFeed::stopTranscoder);
+  }
+
+  /** Refuses a path that cannot be played. A camera that is off is no reason. */
+  void checkPath(StreamPath path) throws RtspException {
+    if (!connection.isConnected() || deviceIds.isEmpty()) {
+      throw new RtspException(503, "The gateway has no connection to its node");
+    }
+    if (!mayWatch) {
+      throw new RtspException(403, "The gateway's device may not watch video");
+    }
+    if (path.isEmergency() && path.number() > settings.emergencyPathCount()) {
+      throw new RtspException(404, "emergency_paths is " + settings.emergencyPathCount());
+    }
+    if (!path.isEmergency() && !deviceIds.contains(path.number())) {
+      throw new RtspException(404, "Device " + path.number() + " is not enrolled");
+    }
+  }
+
+  boolean isPlaying(Player player) {
+    return sourcesByPlayer.containsKey(player);
+  }
+
+  void addPlayer(Player player) throws RtspException {
+    if (isPlaying(player)) {
+      return;
+    }
+    StreamPath path = player.getPath();
+    checkPath(path);
+    checkCapacity(path);
+    Log.info("rtsp: playing " + player);
+    sourcesByPlayer.put(player, EmergencySlots.NO_SOURCE);
+    player.restart(findSource(player) != EmergencySlots.NO_SOURCE);
+    // The response to PLAY must precede the first packet.
+    loop.execute(this::attachPlayers);
+  }
+
+  private void checkCapacity(StreamPath path) throws RtspException {
+    int source = path.isEmergency() ? slots.getSource(path.number()) : path.number();
+    WatchedFeed feed = feedsBySource.get(source);
+    // Each emergency path may need a watch of its own at any time.
+    Set<String> playedPaths = new HashSet<>(Set.of(path.isEmergency() + "/" + path.number()));
+    sourcesByPlayer.keySet().stream()
+        .map(Player::getPath)
+        .forEach(played -> playedPaths.add(played.isEmergency() + "/" + played.number()));
+    if (playedPaths.size() > MAX_FEED_COUNT) {
+      throw new RtspException(503, "The gateway already serves " + MAX_FEED_COUNT + " paths");
+    }
+    VideoCodec codec = liveCodecsBySource.getOrDefault(source, path.codec());
+    if (codec != path.codec() && (path.codec() != VideoCodec.H264 || codec == VideoCodec.UNKNOWN)) {
+      throw new RtspException(415, "The codec of device " + source + " is " + codec);
+    }
+    if (codec != path.codec() && (feed == null || !feed.isTranscoding()) && !mayStartTranscoder()) {
+      throw new RtspException(503, "max_transcoders is " + settings.maxTranscoderCount());
+    }
+  }
+
+  void removePlayer(Player player) {
+    if (isPlaying(player)) {
+      detachPlayer(player);
+      sourcesByPlayer.remove(player);
+      Log.info("rtsp: stopped " + player);
+    }
+  }
+
+  private boolean mayStartTranscoder() {
+    return feedsBySource.values().stream().filter(WatchedFeed::isTranscoding).count()
+        < settings.maxTranscoderCount();
+  }
+
+  private int findSource(Player player) {
+    StreamPath path = player.getPath();
+    return path.isEmergency() ? slots.getSource(path.number()) : path.number();
+  }
+
+  /** Ends the old watches before it starts the new ones, which could exceed the node's limit. */
+  private void attachPlayers() {
+    List<Player> movedPlayers = new ArrayList<>(sourcesByPlayer.keySet());
+    movedPlayers.removeIf(player -> sourcesByPlayer.getOrDefault(player, 0) == findSource(player));
+    movedPlayers.forEach(this::detachPlayer);
+    for (Player player : movedPlayers) {
+      int source = findSource(player);
+      sourcesByPlayer.put(player, source);
+      player.restart(source != EmergencySlots.NO_SOURCE);
+      if (source != EmergencySlots.NO_SOURCE) {
+        feedsBySource
+            .computeIfAbsent(
+                source,
+                unused -> new WatchedFeed(loop, connection, source, this::mayStartTranscoder))
+            .addPlayer(player);
+      }
+    }
+  }
+
+  private void detachPlayer(Player player) {
+    WatchedFeed feed = feedsBySource.get(sourcesByPlayer.get(player));
+    if (feed != null) {
+      feed.removePlayer(player);
+      feedsBySource.values().removeIf(each -> !each.hasPlayers());
+    }
+  }
+
+  private void update() {
+    long nowUs = DeviceClock.getLocalTimeUs();
+    Packetizer.Payloads picture = placeholder.getNextPicture();
+    sourcesByPlayer.keySet().forEach(player -> player.sendPlaceholderIfDue(picture, nowUs));
+    feedsBySource.values().forEach(feed -> feed.repeatWatchIfDue(nowUs));
+    if (!isPolling && connection.isConnected()) {
+      isPolling = true;
+      connection.call("get_feeds", Map.of(), this::onFeeds);
+    }
+  }
+
+  private void onFeeds(JsonNode reply) {
+    liveCodecsBySource.clear();
+    for (JsonNode feed : reply.at("/result/feeds")) {
+      liveCodecsBySource.put(
+          feed.path("source").asInt(), VideoCodec.fromLabel(feed.path("codec").asText()));
+    }
+    connection.call("get_incidents", Map.of("closed_limit", 0), this::onIncidents);
+  }
+
+  private void onIncidents(JsonNode reply) {
+    isPolling = false;
+    List<List<Integer>> sendersByIncident = new ArrayList<>();
+    for (JsonNode incident : reply.at("/result/incidents")) {
+      List<Integer> senders = new ArrayList<>();
+      for (JsonNode alert : incident.path("open_alerts")) {
+        if (alert.path("emergency").asBoolean()) {
+          senders.add(alert.path("sender").asInt());
+        }
+      }
+      sendersByIncident.add(senders);
+    }
+    slots.assignSources(sendersByIncident, liveCodecsBySource.keySet());
+    attachPlayers();
+  }
+
+  @Override
+  public void onConnected() {
+    isPolling = false;
+    // Only a client that listens is told of roster changes. This one selects no talkgroup.
+    connection.send("set_talkgroups", "talkgroups", List.of());
+    connection.send("listen");
+    loadRoster();
+    feedsBySource.values().forEach(WatchedFeed::watchSource);
+  }
+
+  private void loadRoster() {
+    connection.call(
+        "get_roster",
+        Map.of(),
+        reply -> {
+          deviceIds.clear();
+          reply.at("/result/devices").forEach(device -> deviceIds.add(device.path("id").asInt()));
+          mayWatch = reply.at("/result/may_watch").asBoolean();
+          if (!mayWatch) {
+            closePlayers();
+          }
+        });
+  }
+
+  private void closePlayers() {
+    for (Player player : List.copyOf(sourcesByPlayer.keySet())) {
+      removePlayer(player);
+      player.close("the gateway's device may not watch video");
+    }
+  }
+
+  @Override
+  public void onEvent(String name, JsonNode event) {
+    WatchedFeed feed = feedsBySource.get(event.path("source").asInt());
+    if (name.equals("roster_changed")) {
+      loadRoster();
+    } else if (name.equals("video_codec") && feed != null) {
+      feed.setCodec(event.path("codec").asText());
+    } else if (name.equals("video_refused") && event.path("reason").asText().equals("forbidden")) {
+      closePlayers();
+    } else if (name.equals("video_refused") && feed != null) {
+      feed.onRefused(event.path("reason").asText());
+    }
+  }
+
+  @Override
+  public void onFrame(MediaFrames.Message message) {
+    if (message instanceof MediaFrames.Video video) {
+      WatchedFeed feed = feedsBySource.get(video.source());
+      if (feed != null) {
+        feed.onFrame(video.frame());
+      }
+    }
+  }
+}
