@@ -6,8 +6,9 @@ import org.guardmesh.core.platform.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest known record of every backbone member, and the member that last advertised each other
- * node. Each origin of a record has an <em>origin index</em>, by which other classes keep arrays.
+ * The newest known record of each member in {@link LinkStateScope scope}, and the member that last
+ * advertised each other node. Each origin of a record has an <em>origin index</em>, by which other
+ * classes keep arrays.
  */
 final class LinkStateDatabase {
   /** The age at which a record expires: four of its origin's refresh intervals. */
@@ -39,6 +40,7 @@ final class LinkStateDatabase {
   private int[] locations = {};
 
   private int deviceCount;
+  private int radius = LinkStateScope.MAX_RADIUS;
 
   LinkStateDatabase(NodeContext context) {
     this.context = context;
@@ -66,6 +68,19 @@ final class LinkStateDatabase {
 
   @Nullable LinkStateRecord findRecordAt(int originIndex) {
     return records[originIndex];
+  }
+
+  boolean hasRecordAt(int originIndex) {
+    return headers[originIndex] != 0;
+  }
+
+  /** Returns the distance from which records are not passed on. */
+  int getRadius() {
+    return radius;
+  }
+
+  void setRadius(int newRadius) {
+    radius = newRadius;
   }
 
   /** Returns the number of devices that have a location. */
@@ -108,6 +123,13 @@ final class LinkStateDatabase {
   int getLocation(int deviceId) {
     int index = devices.findIndex(deviceId);
     return index == DeviceIndex.ABSENT ? 0 : locations[index] & LinkStateRecord.MAX_ID;
+  }
+
+  /** Returns whether a record that is under {@code maxAgeUs} old has {@code deviceId}. */
+  boolean isListedWithin(int deviceId, long maxAgeUs) {
+    int memberId = getLocation(deviceId);
+    int oldestTicks = getNowTicks() - (int) (maxAgeUs / LinkStateUpdate.TICK_US);
+    return memberId != 0 && isListedSince(memberId, deviceId, oldestTicks);
   }
 
   /** Returns whether the record of {@code memberId} lists {@code deviceId} or has room for it. */
@@ -161,10 +183,26 @@ final class LinkStateDatabase {
     return hasNewDevice;
   }
 
-  /** Returns a stored record as this node would send it, or null if it is absent or too old. */
+  /**
+   * Lowers the distance of the stored record if {@code entry} is the same version over a shorter
+   * path, and returns whether that has brought it inside the radius.
+   */
+  boolean shortenDistance(LinkStateUpdate.Entry entry, int hopCount) {
+    int originIndex = origins.findIndex(entry.record().origin());
+    int header = originIndex == DeviceIndex.ABSENT ? 0 : headers[originIndex];
+    int distance = entry.distance() + hopCount;
+    int excess = (header >>> DISTANCE_SHIFT) - distance;
+    if (excess <= 0 || (char) header != entry.record().sequence()) {
+      return false;
+    }
+    headers[originIndex] -= excess << DISTANCE_SHIFT;
+    return distance < radius && distance + excess >= radius;
+  }
+
+  /** Returns a stored record as this node would send it, or null if absent, too far or too old. */
   LinkStateUpdate.@Nullable Entry createEntryAt(int originIndex) {
     LinkStateRecord record = originIndex == DeviceIndex.ABSENT ? null : records[originIndex];
-    if (record == null) {
+    if (record == null || getDistanceAt(originIndex) >= radius) {
       return null;
     }
     int ageTicks = getNowTicks() - originationTicks[originIndex];
@@ -173,6 +211,28 @@ final class LinkStateDatabase {
         ? new LinkStateUpdate.Entry(
             record, getDistanceAt(originIndex), isFromDownlink, isMinorAt(originIndex), ageTicks)
         : null;
+  }
+
+  /** Removes the records from over {@code maxDistance} hops away, and the locations at them. */
+  void removeBeyond(int maxDistance) {
+    for (int index = 0; index < origins.getSize(); index++) {
+      LinkStateRecord record = getDistanceAt(index) > maxDistance ? records[index] : null;
+      if (record != null) {
+        headers[index] = 0;
+        records[index] = null;
+        removeLocation(record.origin(), record.origin());
+        for (int selectorId : record.selectorIds()) {
+          removeLocation(selectorId, record.origin());
+        }
+      }
+    }
+  }
+
+  private void removeLocation(int deviceId, int memberId) {
+    if (getLocation(deviceId) == memberId) {
+      locations[devices.findIndex(deviceId)] = 0;
+      deviceCount--;
+    }
   }
 
   void removeExpired() {

@@ -48,8 +48,8 @@ final class LinkStateService {
   /** Shared by all of a node's bridging uplinks, which may cross one congested cell. */
   private static final int UPLINK_BYTES_PER_SECOND = 4 * BYTES_PER_SECOND;
 
-  /** A record that fading carries over a weaker link has covered the distance of two hops. */
-  private static final int MAX_SINGLE_HOP_COST = 8 * Neighbor.UNIT_COST;
+  /** Where the network exceeds the scope, neighbors always differ by their scopes' edges. */
+  private static final double MIN_SCOPED_DEVICE_SHARE = 0.7;
 
   /** A link that costs more often loses both broadcasts of a record. */
   private static final int MAX_RELIABLE_LINK_COST = 3 * Neighbor.UNIT_COST / 2;
@@ -64,6 +64,8 @@ final class LinkStateService {
   private final LinkStateDatabase database;
   private final LinkStateOriginator originator;
   private final LinkStateOutbox outbox;
+  private final LinkStateScope scope;
+  private final AreaService areas;
   private final Counters<RoutingCounter> counters;
   private final TokenBucket budget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES);
   private final TokenBucket uplinkBudget =
@@ -83,7 +85,10 @@ final class LinkStateService {
       LinkLayer link,
       NeighborStatuses statuses,
       Backbone backbone,
-      LinkStateDatabase database) {
+      LinkStateDatabase database,
+      AreaService areas) {
+    this.areas = areas;
+    this.scope = new LinkStateScope(context, link, database);
     this.context = context;
     this.link = link;
     this.statuses = statuses;
@@ -99,6 +104,7 @@ final class LinkStateService {
   void start() {
     expiryTimer.scheduleAt(context.getNowUs() + EXPIRY_INTERVAL_US);
     link.register(LinkStateUpdate.TYPE, this::onUpdate);
+    link.addRemovalListener(this::onNeighborRemoved);
     backbone.setChangeListener(() -> scheduleUpdate(0));
     link.addBeaconSource((medium, beacon) -> onBeacon(medium));
   }
@@ -113,6 +119,16 @@ final class LinkStateService {
     }
   }
 
+  /** A device that is driven to another venue would pass the old one's records on as nearby. */
+  private void onNeighborRemoved(Neighbor neighbor) {
+    if (areas.isActive()
+        && neighbor.getMedium() == Medium.RADIO
+        && !context.getConfig().role().isWired()
+        && link.getNeighbors(Medium.RADIO).stream().allMatch(Neighbor::isRemoved)) {
+      database.removeBeyond(0);
+    }
+  }
+
   private void removeExpired() {
     database.removeExpired();
     expiryTimer.scheduleAt(context.getNowUs() + EXPIRY_INTERVAL_US);
@@ -120,7 +136,10 @@ final class LinkStateService {
 
   private void onUpdate(Neighbor sender, LinkStateUpdate update) {
     boolean isDownlink = sender.getMedium() == Medium.UPLINK && !isRelay();
-    isNeighborBehind |= update.deviceCount() < database.getDeviceCount();
+    scope.updateRadius();
+    isNeighborBehind |= isBehind(update);
+    int hopCount = scope.countHops(sender);
+    int maxDistance = scope.getMaxStoredDistance() - hopCount;
     List<LinkStateUpdate.Entry> entries = update.entries();
     for (int index = 0; index < entries.size(); index++) {
       LinkStateUpdate.Entry entry = entries.get(index);
@@ -128,15 +147,15 @@ final class LinkStateService {
       if (record.origin() == context.getDeviceId()) {
         originator.onOwnRecord(record);
         scheduleUpdate(0);
-      } else if (database.isNew(entry)) {
+      } else if (entry.distance() <= maxDistance && database.isNew(entry)) {
+        if (scope.needsAreas(entry.distance() + hopCount)) {
+          areas.activate();
+        }
         boolean isNewMember =
             !entry.isMinor()
                 && !record.isWithdrawal()
                 && database.findRecord(record.origin()) == null;
-        boolean hasNewDevice =
-            database.store(
-                entry.advance(sender.getStableCost() > MAX_SINGLE_HOP_COST ? 2 : 1, isDownlink),
-                sender.getId());
+        boolean hasNewDevice = database.store(entry.advance(hopCount, isDownlink), sender.getId());
         if (hasNewDevice) {
           newDeviceUs = context.getNowUs();
         }
@@ -146,10 +165,27 @@ final class LinkStateService {
             newDeviceOrigins.add(record.origin());
           }
         }
-      } else if (entry.distance() == 0) {
-        correctRestartedOrigin(sender, record);
+      } else {
+        if (entry.distance() == 0) {
+          correctRestartedOrigin(sender, record);
+        }
+        if (areas.isActive()
+            && database.shortenDistance(entry, hopCount)
+            && backbone.isBackbone()) {
+          outbox.markChanged(record.origin(), false);
+        }
       }
     }
+  }
+
+  /** Returns whether the sender of {@code update} lacks devices that this node can supply. */
+  private boolean isBehind(LinkStateUpdate update) {
+    if (!areas.isActive()) {
+      return update.deviceCount() < database.getDeviceCount();
+    }
+    // A wired node also counts the devices around the LAN's other radios.
+    return !context.getConfig().role().isWired()
+        && update.deviceCount() < MIN_SCOPED_DEVICE_SHARE * database.getDeviceCount();
   }
 
   /** Tells an origin that restarted its sequence which version it has to exceed. */

@@ -18,7 +18,8 @@ record LinkStateUpdate(int deviceCount, List<Entry> entries) implements Message 
   /** The unit of an entry's age, and of the database's clock. */
   static final long TICK_US = 125_000;
 
-  private static final int MAX_DISTANCE = 0x3f;
+  static final int MAX_DISTANCE = 0x3f;
+
   private static final int MINOR_FLAG = 0x40;
   private static final int DOWNLINK_FLAG = 0x80;
   private static final int MAX_AGE_TICKS = 0x3fff;

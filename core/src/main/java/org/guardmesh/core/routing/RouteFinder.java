@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.guardmesh.core.link.LinkLayer;
@@ -50,14 +51,23 @@ final class RouteFinder {
   private final LinkLayer link;
   private final NeighborStatuses statuses;
   private final LinkStateDatabase database;
+  private final AreaTable areas;
   private final Counters<RoutingCounter> counters;
   private final List<Suspicion> suspicions = new ArrayList<>();
   private final Timer expiryTimer;
   private @Nullable BackboneGraph graph;
   private @Nullable RouteTable table;
 
+  /** Derived from {@link #table}, on demand. */
+  private @Nullable AreaRoutes areaRoutes;
+
   RouteFinder(
-      NodeContext context, LinkLayer link, NeighborStatuses statuses, LinkStateDatabase database) {
+      NodeContext context,
+      LinkLayer link,
+      NeighborStatuses statuses,
+      LinkStateDatabase database,
+      AreaTable areas) {
+    this.areas = areas;
     this.context = context;
     this.link = link;
     this.statuses = statuses;
@@ -87,7 +97,54 @@ final class RouteFinder {
   /** Returns the best route, which may lead back to a node that a packet has visited. */
   @Nullable Route findRoute(int destination) {
     Route route = findShortestRoute(destination);
-    return route != null ? route : findReverseRoute(destination, this::findShortestRoute);
+    return route != null ? route : findReverseRoute(destination, this::findScopedRoute);
+  }
+
+  private @Nullable Route findShortestRoute(int destination) {
+    return selectRoute(destination, this::findScopedRoute, this::getAreaRoutes);
+  }
+
+  /** Prefers link state, unless the destination has since appeared in a distant area. */
+  private @Nullable Route selectRoute(
+      int destination,
+      IntFunction<@Nullable Route> scopedRoutes,
+      Supplier<AreaRoutes> distantRoutes) {
+    Route route = scopedRoutes.apply(destination);
+    if (route != null && route.nextHop().getId() == destination) {
+      return route;
+    }
+    AreaRecord area = areas.findArea(destination);
+    if (area == null
+        || area.landmarkId() == context.getDeviceId()
+        || (route != null && !hasMovedTo(area, destination))) {
+      return route;
+    }
+    Route distant = distantRoutes.get().findRoute(destination, area.landmarkId());
+    return distant != null ? distant : route;
+  }
+
+  /**
+   * Returns whether {@code area} is newer evidence than link state, and is not beside its place.
+   */
+  private boolean hasMovedTo(AreaRecord area, int deviceId) {
+    if (!area.isNewerEvidence(deviceId, database)) {
+      return false;
+    }
+    int location = database.getLocation(deviceId);
+    LinkStateRecord own = location == deviceId ? database.findRecord(deviceId) : null;
+    AreaRecord former =
+        areas.findArea(own == null || own.memberIds().length == 0 ? location : own.memberIds()[0]);
+    return former != null
+        && former.landmarkId() != area.landmarkId()
+        && !former.hasPathTo(area.landmarkId())
+        && !area.hasPathTo(former.landmarkId());
+  }
+
+  private AreaRoutes getAreaRoutes() {
+    if (areaRoutes == null) {
+      areaRoutes = new AreaRoutes(areas, this::findScopedRoute);
+    }
+    return areaRoutes;
   }
 
   /**
@@ -108,7 +165,8 @@ final class RouteFinder {
             destination, first.nextHop(), first.cost() + hopCount * REVERSE_HOP_COST, hopCount);
   }
 
-  private @Nullable Route findShortestRoute(int destination) {
+  /** Returns the best route that beacons and link state alone give. */
+  @Nullable Route findScopedRoute(int destination) {
     int location = database.getLocation(destination);
     if (table != null) {
       Route route = table.findRoute(destination, location);
@@ -118,6 +176,7 @@ final class RouteFinder {
       }
     }
     table = computeTable(NO_IDS);
+    areaRoutes = null;
     return table.findRoute(destination, location);
   }
 
@@ -125,7 +184,7 @@ final class RouteFinder {
   @Nullable Route findDetour(int destination, int[] excludedIds) {
     RouteTable detours = computeTable(excludedIds);
     IntFunction<@Nullable Route> search = id -> detours.findRoute(id, database.getLocation(id));
-    Route route = search.apply(destination);
+    Route route = selectRoute(destination, search, () -> new AreaRoutes(areas, search));
     return route != null ? route : findReverseRoute(destination, search);
   }
 
@@ -153,7 +212,9 @@ final class RouteFinder {
                 neighbor ->
                     IntStream.concat(
                         IntStream.of(neighbor.getId()), Arrays.stream(neighbor.getNeighborIds())));
-    return IntStream.concat(database.streamDeviceIds(), nearbyIds)
+    IntStream distantIds =
+        areas.listRecords().stream().flatMapToInt(area -> Arrays.stream(area.deviceIds()));
+    return IntStream.concat(IntStream.concat(database.streamDeviceIds(), nearbyIds), distantIds)
         .filter(id -> id != context.getDeviceId())
         .sorted()
         .distinct()
@@ -165,6 +226,7 @@ final class RouteFinder {
   private void clearCache() {
     graph = null;
     table = null;
+    areaRoutes = null;
   }
 
   private RouteTable computeTable(int[] excludedIds) {

@@ -42,6 +42,10 @@ public enum RoutingCounter implements Counter {
   PACKET_FORWARDED,
   /** Bulk packets that asked for no acknowledgement, because the channel was busy. */
   PACKET_SENT_UNACKNOWLEDGED,
+  /** Versions of this landmark's area record. */
+  AREA_RECORDS_ORIGINATED,
+  /** Area records sent to a neighbor that lacked them. */
+  AREA_RECORDS_REPAIRED,
   /** Routed packets that reached this node as their destination. */
   PACKET_DELIVERED,
   /** Routed packets that a next hop did not acknowledge in time. */

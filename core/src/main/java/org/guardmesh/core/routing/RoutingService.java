@@ -14,6 +14,7 @@ public final class RoutingService {
   private final Backbone backbone;
   private final Flooder flooder;
   private final RouteFinder routes;
+  private final AreaService areas;
   private final Router router;
   private final PingService ping;
 
@@ -23,8 +24,17 @@ public final class RoutingService {
     backbone = new Backbone(context, link, statuses, database);
     flooder = new Flooder(context, link, backbone);
 
-    new LinkStateService(context, link, statuses, backbone, database).start();
-    routes = new RouteFinder(context, link, statuses, database);
+    AreaTable areaTable = new AreaTable(context);
+    routes = new RouteFinder(context, link, statuses, database, areaTable);
+    areas =
+        new AreaService(
+            context,
+            link,
+            flooder,
+            backbone,
+            areaTable,
+            new AreaOriginator(context, link, backbone, database, areaTable, routes));
+    new LinkStateService(context, link, statuses, backbone, database, areas).start();
     router = new Router(context, link, flooder, routes);
     ping = new PingService(context, router, listener);
   }
@@ -44,7 +54,7 @@ public final class RoutingService {
   /**
    * Returns the hops from {@code originId} to each device that the link state joins to it, over the
    * links between two device IDs that {@code isLinkCounted} accepts. The link state has only the
-   * backbone's links, so a count can exceed the shortest radio path.
+   * backbone's links, so a count can exceed the shortest radio path, and only those in scope.
    */
   public Map<Integer, Integer> countHops(
       int originId, BiPredicate<Integer, Integer> isLinkCounted) {
@@ -54,6 +64,11 @@ public final class RoutingService {
   /** Computes the route to every known device, in ascending order of destination. */
   public List<Route> listRoutes() {
     return routes.listRoutes();
+  }
+
+  /** Returns whether the network is larger than one venue, so that distant routes use areas. */
+  public boolean hasAreas() {
+    return areas.isActive();
   }
 
   /** Returns whether this node is in the backbone. */

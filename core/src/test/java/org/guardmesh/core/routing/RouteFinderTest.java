@@ -16,7 +16,11 @@ class RouteFinderTest {
     LinkStateDatabase database = new LinkStateDatabase(stack.context());
     RouteFinder routes =
         new RouteFinder(
-            stack.context(), stack.link(), new NeighborStatuses(stack.link()), database);
+            stack.context(),
+            stack.link(),
+            new NeighborStatuses(stack.link()),
+            database,
+            new AreaTable(stack.context()));
     network.runForMs(2000);
     LinkStateRecord distant =
         new LinkStateRecord(50, 1, false, new int[0], new int[0], new int[] {51});

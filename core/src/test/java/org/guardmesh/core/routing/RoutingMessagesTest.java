@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,6 +39,22 @@ class RoutingMessagesTest {
     Message update =
         new LinkStateUpdate(0, List.of(new LinkStateUpdate.Entry(record, 63, true, true, 1000)));
     assertThat(MessageAssertions.encode(update).length).isLessThan(1000);
+  }
+
+  @Property(tries = 200, seed = "1")
+  void shouldFitTheLargestAreaRecordInAFloodAndRejectOrPreserveItIfCorrupted(@ForAll long seed) {
+    AreaRecord.Path path = new AreaRecord.Path(65_535, 65_534, 16);
+    AreaRecord record =
+        new AreaRecord(
+            1,
+            65_535,
+            215,
+            Collections.nCopies(AreaRecord.MAX_PATHS, path),
+            createSpreadIds(AreaRecord.MAX_DEVICES));
+
+    assertThat(MessageAssertions.encode(record).length).isLessThan(Flooder.MAX_PAYLOAD_BYTES);
+    MessageAssertions.assertRoundTrip(record);
+    MessageAssertions.assertCorruptionIsHandled(record, seed);
   }
 
   private static int[] createSpreadIds(int count) {

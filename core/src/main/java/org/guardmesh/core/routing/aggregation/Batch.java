@@ -27,12 +27,17 @@ public interface Batch<T extends BatchItem<T>> extends Message {
 
   /** Removes and returns the first items of {@code queued} that fit in one batch. */
   static <T extends BatchItem<T>> List<T> takeItems(Collection<T> queued) {
+    return takeItems(queued, MAX_ITEM_BYTES);
+  }
+
+  /** Does the same for the items that fit in {@code maxBytes}. */
+  static <T extends BatchItem<T>> List<T> takeItems(Collection<T> queued, int maxBytes) {
     List<T> items = new ArrayList<>();
     int byteCount = 0;
     for (Iterator<T> iterator = queued.iterator(); iterator.hasNext(); ) {
       T item = iterator.next();
       byteCount += item.getMaxEncodedBytes();
-      if (byteCount > MAX_ITEM_BYTES) {
+      if (byteCount > maxBytes) {
         break;
       }
       items.add(item);
