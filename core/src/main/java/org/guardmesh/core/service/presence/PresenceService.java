@@ -86,11 +86,9 @@ public final class PresenceService {
     this.contactTable = new ContactTable(context, storage);
     this.context = context;
     this.link = link;
-    this.forwarder =
-        new ReportForwarder(context, link, gradient, routing.getRouter(), this::collect);
+    this.forwarder = new ReportForwarder(context, link, gradient, routing, this::collect);
     this.siteReporter =
-        new SiteReporter(
-            context, routing.getFlooder(), sites, gradient.getLanMembers(), this::storeReport);
+        new SiteReporter(context, routing, sites, gradient.getLanMembers(), this::storeReport);
     this.reportRouter = new ReportRouter(routing.getRouter(), gradient, forwarder);
     this.timer = context.createTimer(this::submitOwnReport);
     timer.scheduleAt(context.getNowUs() + context.getRandom().nextLong(MEAN_INTERVAL_US));

@@ -10,7 +10,7 @@ import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.aggregation.Batch;
 import org.guardmesh.core.routing.aggregation.BatchForwarder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A small batch and its retransmissions are part of radio beacons, which costs no frames. A
  * large batch, an urgent one, and one that waits too long for a beacon or an acknowledgement, goes
- * by unicast.
+ * by unicast. On a campus, so does one with a late report, which takes each forwarder's queue
+ * along: the time to command therefore does not grow by a beacon interval for each hop.
  */
 final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.BeaconSource {
   private static final long MAX_HOLD_US = BatchAcknowledger.MAX_DELAY_US;
@@ -32,7 +33,10 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
 
   private static final long LAN_HOLD_US = 320_000;
 
-  /** Urgent reports that follow one within this time share a batch. */
+  /** Leaves time for the longest path and for the next report, within {@link Report#MAX_AGE_US}. */
+  private static final long LATE_AGE_US = 10_000_000;
+
+  /** Urgent or late reports that follow one within this time share a batch. */
   private static final long URGENT_INTERVAL_US = 250_000;
 
   /** Allows for two retransmissions in beacons. */
@@ -45,6 +49,7 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
   private static final int BYTES_PER_SECOND = 12_000;
 
   private final Counters<PresenceCounter> counters;
+  private final RoutingService routing;
   private final BatchAcknowledger acknowledger;
 
   /** The last or the next flush for urgent reports. */
@@ -55,17 +60,18 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
       NodeContext context,
       LinkLayer link,
       CommandGradient gradient,
-      Router router,
+      RoutingService routing,
       Consumer<Report> collector) {
     super(
         context,
         link,
         gradient,
-        router,
+        routing.getRouter(),
         ReportBatch.TYPE,
         TrafficClass.CONTROL,
         BYTES_PER_SECOND,
         collector);
+    this.routing = routing;
     this.counters = context.getCounters(PresenceCounter.class);
     this.acknowledger = new BatchAcknowledger(context, link);
     link.register(BatchAcknowledgement.TYPE, this::onAcknowledgement);
@@ -91,8 +97,8 @@ final class ReportForwarder extends BatchForwarder<Report> implements LinkLayer.
 
   @Override
   protected long getHoldUs(Report report) {
-    if (report.isUrgent()) {
-      long nowUs = context.getNowUs();
+    long nowUs = context.getNowUs();
+    if (report.isUrgent() || (routing.hasAreas() && nowUs - report.createdUs() >= LATE_AGE_US)) {
       if (nowUs > urgentFlushUs) {
         urgentFlushUs = Math.max(nowUs, urgentFlushUs + URGENT_INTERVAL_US);
       }

@@ -1,19 +1,26 @@
 package org.guardmesh.core.service.presence;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.aggregation.Batch;
 import org.guardmesh.core.routing.gradient.LanMembers;
 import org.guardmesh.core.transport.site.CommandSites;
+import org.guardmesh.core.wire.Message;
+import org.guardmesh.core.wire.MessageType;
+import org.guardmesh.core.wire.WireWriter;
 
 /**
  * Passes reports between the sites of a split command. A report goes to the nearest site only, so
- * the lowest screen of each site floods those that it receives.
+ * the lowest screen of each site floods those that it receives. On a campus, where floods of so
+ * many reports would take more airtime than all other background traffic, it routes them.
  */
 final class SiteReporter {
   private static final long MIN_HOLD_US = 2_000_000;
@@ -21,7 +28,33 @@ final class SiteReporter {
   /** With many sites, they together start about five floods a second. */
   private static final long HOLD_PER_SITE_US = 200_000;
 
+  /** With more sites, a flood costs less than a packet to each. */
+  private static final int MAX_ROUTED_SITE_COUNT = 4;
+
+  private static final int BATCH_HEADER_BYTES = 5;
+
+  /** Spaces routed batches, so that one has left a hop's range before the next enters it. */
+  private static final long ROUTED_INTERVAL_US = 50_000;
+
+  /** Another site's reports, routed to this site's lowest screen. */
+  private record SiteReports(ReportBatch batch) implements Message {
+    static final MessageType<SiteReports> TYPE =
+        new MessageType<>(
+            127, reader -> new SiteReports(ReportBatch.TYPE.decoder().decode(reader)));
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(WireWriter writer) {
+      batch.encode(writer);
+    }
+  }
+
   private final NodeContext context;
+  private final RoutingService routing;
   private final Flooder flooder;
   private final CommandSites sites;
   private final LanMembers lan;
@@ -31,15 +64,25 @@ final class SiteReporter {
   /** Creates a reporter that passes the other sites' reports to {@code collector}. */
   SiteReporter(
       NodeContext context,
-      Flooder flooder,
+      RoutingService routing,
       CommandSites sites,
       LanMembers lan,
       Consumer<Report> collector) {
     this.context = context;
-    this.flooder = flooder;
+    this.routing = routing;
+    this.flooder = routing.getFlooder();
     this.sites = sites;
     this.lan = lan;
-    timer = context.createTimer(this::floodReports);
+    timer = context.createTimer(this::sendReports);
+    routing
+        .getRouter()
+        .register(
+            SiteReports.TYPE,
+            (origin, reports, hopCount) -> {
+              Batch.shiftClock(reports.batch().items(), context.getNowUs()).forEach(collector);
+              // One hop reaches the other screens of this LAN.
+              flooder.flood(TrafficClass.CONTROL, reports.batch(), 1);
+            });
     flooder.register(
         ReportBatch.TYPE,
         (origin, batch, sender, cost, isFirstCopy) -> {
@@ -59,15 +102,27 @@ final class SiteReporter {
     }
   }
 
-  private void floodReports() {
+  private void sendReports() {
     long nowUs = context.getNowUs();
     queued.values().removeIf(report -> report.isExpiredAt(nowUs));
-    while (!queued.isEmpty()) {
-      flooder.flood(
-          TrafficClass.CONTROL,
-          ReportBatch.create(
-              Batch.ALL_SCREENS, 0, Batch.shiftClock(Batch.takeItems(queued.values()), -nowUs)),
-          Flooder.UNLIMITED_HOPS);
+    List<Integer> siteIds = sites.listRemoteSiteIds();
+    if (!routing.hasAreas() || siteIds.isEmpty() || siteIds.size() > MAX_ROUTED_SITE_COUNT) {
+      while (!queued.isEmpty()) {
+        flooder.flood(
+            TrafficClass.CONTROL, takeBatch(Batch.MAX_ITEM_BYTES), Flooder.UNLIMITED_HOPS);
+      }
+    } else if (!queued.isEmpty()) {
+      SiteReports reports =
+          new SiteReports(takeBatch(Router.MAX_PAYLOAD_BYTES - BATCH_HEADER_BYTES));
+      siteIds.forEach(siteId -> routing.getRouter().send(siteId, TrafficClass.CONTROL, reports));
+      if (!queued.isEmpty()) {
+        timer.scheduleAt(nowUs + ROUTED_INTERVAL_US);
+      }
     }
+  }
+
+  private ReportBatch takeBatch(int maxBytes) {
+    List<Report> reports = Batch.takeItems(queued.values(), maxBytes);
+    return ReportBatch.create(Batch.ALL_SCREENS, 0, Batch.shiftClock(reports, -context.getNowUs()));
   }
 }

@@ -101,6 +101,16 @@ public final class CommandSites {
     return Math.max(remoteIds.size(), isSplit ? 1 : 0);
   }
 
+  /** Returns the lowest screen of each other site that has announced itself. */
+  public List<Integer> listRemoteSiteIds() {
+    return receivedByOrigin.entrySet().stream()
+        .filter(entry -> remoteIds.contains(entry.getKey()))
+        .flatMap(entry -> entry.getValue().announcement().screenIds().stream().limit(1))
+        .distinct()
+        .sorted()
+        .collect(Collectors.toList());
+  }
+
   /** Asks the sites that this bridge has just joined to announce themselves without a backoff. */
   public void requestAnnouncements() {
     flooder.flood(TrafficClass.SIGNAL, SiteAnnouncement.REQUEST, REQUEST_HOP_LIMIT);

@@ -57,6 +57,54 @@ class PresenceServiceTest {
     assertThat(listOutOfContact()).isEmpty();
   }
 
+  @Test
+  void shouldKeepGuardsInContactThatAreOverAHundredHopsAway() {
+    List<TestDevice> distantGuards = new ArrayList<>();
+    TestDevice previous = guards.get(GUARD_COUNT - 1);
+    for (int id = 200; id < 350; id++) {
+      TestDevice guard = network.addDevice(id, Role.GUARD, Medium.RADIO);
+      network.connect(previous, guard);
+      previous = guard;
+      distantGuards.add(guard);
+    }
+    bootChain(TestNetwork.Link.CLEAN);
+    distantGuards.forEach(TestDevice::bootNode);
+    network.runForMs(40_000);
+
+    for (int step = 0; step < 10; step++) {
+      network.runForMs(3000);
+      assertThat(wall.getContacts())
+          .hasSize(GUARD_COUNT + 152)
+          .allMatch(contact -> contact.silenceMs() < 22_000);
+    }
+  }
+
+  @Test
+  void shouldRouteReportsBetweenThePostsOfACampus() {
+    List<TestDevice> devices = new ArrayList<>();
+    TestDevice previous = guards.get(GUARD_COUNT - 1);
+    for (int id = 200; id <= 280; id++) {
+      TestDevice device = network.addDevice(id, id == 280 ? Role.SCREEN : Role.GUARD, Medium.RADIO);
+      network.connect(previous, device);
+      previous = device;
+      devices.add(device);
+    }
+    bootChain(TestNetwork.Link.CLEAN);
+    devices.forEach(device -> guardNodes.add(device.bootNode()));
+    network.runForMs(45_000);
+    long packetCount = sumCounter("packet_delivered");
+
+    network.runForMs(40_000);
+
+    assertThat(sumCounter("packet_delivered")).isGreaterThan(packetCount + 10);
+    for (PresenceService post :
+        List.of(wall, guardNodes.get(guardNodes.size() - 1).getPresence())) {
+      assertThat(post.getContacts())
+          .hasSize(GUARD_COUNT + 83)
+          .allMatch(PresenceService.Contact::isInContact);
+    }
+  }
+
   /** The event report and {@code fleet} read one screen's roll call. */
   @Test
   void shouldKeepGuardsInContactThatAreNearerToAnotherCommandPost() {
