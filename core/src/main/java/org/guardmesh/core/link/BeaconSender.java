@@ -127,6 +127,14 @@ final class BeaconSender {
     }
   }
 
+  void useFineEchoes() {
+    echoes.useFinePrecision();
+  }
+
+  void requestEchoRefresh() {
+    echoes.requestRefresh();
+  }
+
   /**
    * Serves a neighbor that has started to wait for an echo. On a fading radio distant devices come
    * and go all the time, so their echoes wait for the periodic beacon.

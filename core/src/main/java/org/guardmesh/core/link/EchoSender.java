@@ -27,6 +27,9 @@ final class EchoSender {
 
   private static final long MIN_JITTER_US = 5_000;
 
+  /** Limits the drift allowance in a bound to about 0.25 ms, from 2 ms at the periodic refresh. */
+  private static final long FAST_REFRESH_INTERVAL_US = 1_000_000;
+
   /** No neighbor waits longer than it takes to echo each of the others once. */
   private static final Comparator<Neighbor> LONGEST_WAIT_FIRST =
       Comparator.comparingLong(
@@ -39,7 +42,10 @@ final class EchoSender {
   private final Supplier<Beacon> beaconFactory;
   private final TokenBucket budget = new TokenBucket(URGENT_US_PER_SECOND, URGENT_BURST_US);
   private final Timer timer;
+  private final Timer refreshTimer;
   private final List<Neighbor> targets = new ArrayList<>();
+  private Echoes.Precision precision = Echoes.Precision.COARSE;
+  private long refreshedUs = Timer.DISTANT_PAST_US;
 
   EchoSender(
       NodeContext context,
@@ -53,6 +59,7 @@ final class EchoSender {
     this.table = table;
     this.scheduler = scheduler;
     timer = context.createTimer(this::sendUrgent);
+    refreshTimer = context.createTimer(this::sendRefresh);
   }
 
   /** Sets this node's part of the urgent budget to {@code fraction} of a neighborhood's. */
@@ -67,6 +74,19 @@ final class EchoSender {
       timer.scheduleAt(
           Math.max(context.getNowUs(), budget.getDebtFreeUs())
               + context.getRandom().nextLong(jitterUs));
+    }
+  }
+
+  void useFinePrecision() {
+    precision = Echoes.Precision.FINE;
+  }
+
+  /** Echoes all neighbors now, unless that was done recently or the budget is used up. */
+  void requestRefresh() {
+    long nowUs = context.getNowUs();
+    if (nowUs - refreshedUs >= FAST_REFRESH_INTERVAL_US && budget.getDebtFreeUs() <= nowUs) {
+      refreshedUs = nowUs;
+      refreshTimer.scheduleAt(nowUs);
     }
   }
 
@@ -86,7 +106,8 @@ final class EchoSender {
     int refreshCount = (int) (1 + entries.size() * intervalUs / Handshake.REFRESH_INTERVAL_US);
     targets.addAll(selectLongestWaiting(outdated, refreshCount));
     if (!targets.isEmpty()) {
-      beacon.add(Echoes.create(selectLongestWaiting(targets, MAX_ECHO_COUNT), false, nowUs));
+      beacon.add(
+          Echoes.create(selectLongestWaiting(targets, MAX_ECHO_COUNT), false, precision, nowUs));
     }
   }
 
@@ -100,18 +121,34 @@ final class EchoSender {
     if (targets.isEmpty()) {
       return;
     }
-    long nowUs = context.getNowUs();
-    byte[] encoded =
-        scheduler.encode(Echoes.create(selectLongestWaiting(targets, MAX_ECHO_COUNT), true, nowUs));
     // A bare beacon tells a new neighbor how long a silence to expect.
-    for (byte[] message : List.of(scheduler.encode(beaconFactory.get()), encoded)) {
-      scheduler.enqueue(medium, null, TrafficClass.BEACON, message, nowUs + Echoes.MAX_QUEUE_US);
-    }
-    budget.borrow(Airtime.getFrameUs(DatagramCodec.OVERHEAD_BYTES + encoded.length), nowUs);
+    enqueue(beaconFactory.get());
+    sendEchoes(targets, true);
     context.getCounters(LinkCounter.class).increment(LinkCounter.URGENT_ECHOES_SENT);
     if (targets.size() > MAX_ECHO_COUNT) {
       scheduleUrgent();
     }
+  }
+
+  private void sendRefresh() {
+    sendEchoes(new ArrayList<>(table.getNeighbors(medium)), false);
+  }
+
+  private void sendEchoes(List<Neighbor> neighbors, boolean isUrgent) {
+    long nowUs = context.getNowUs();
+    int byteCount =
+        enqueue(
+            Echoes.create(
+                selectLongestWaiting(neighbors, MAX_ECHO_COUNT), isUrgent, precision, nowUs));
+    budget.borrow(Airtime.getFrameUs(DatagramCodec.OVERHEAD_BYTES + byteCount), nowUs);
+  }
+
+  /** Returns the size of the encoded {@code message}. */
+  private int enqueue(Message message) {
+    byte[] encoded = scheduler.encode(message);
+    long deadlineUs = context.getNowUs() + Echoes.MAX_QUEUE_US;
+    scheduler.enqueue(medium, null, TrafficClass.BEACON, encoded, deadlineUs);
+    return encoded.length;
   }
 
   private static List<Neighbor> selectLongestWaiting(List<Neighbor> neighbors, int maxCount) {

@@ -17,17 +17,33 @@ public final class Echoes implements Message {
   private static final int ENTRY_BYTES = 11;
   private static final int OFFSET_BYTES = 5;
 
-  /** 39 bits of offset in units of 512 us span the 48-bit clock; the low bit is the request. */
-  private static final int OFFSET_SHIFT = 9;
+  /** The low bit of an offset's bytes is the request. */
+  private static final int OFFSET_BITS = Byte.SIZE * OFFSET_BYTES - 1;
+
+  /** The unit and the safety margin of an offset. */
+  enum Precision {
+    /** Units of 512 us span the 48-bit clock. */
+    COARSE(9, 2 * ClockBound.MAX_TIMESTAMP_LEAD_US),
+
+    /** For paths of many hops, whose errors add up. Units of 64 us span 407 days. */
+    FINE(6, ClockBound.MAX_TIMESTAMP_LEAD_US);
+
+    private final int shift;
+    private final long marginUs;
+
+    Precision(int shift, long marginUs) {
+      this.shift = shift;
+      this.marginUs = marginUs;
+    }
+
+    /** Returns the mean by which rounding and the safety margins lower an echo. */
+    long getMeanErrorUs() {
+      return (1 << shift) / 2 + marginUs + (MAX_QUEUE_US >> ClockBound.DRIFT_SHIFT);
+    }
+  }
 
   /** Echoes must be sent within this time of their creation, for which they allow drift. */
   public static final long MAX_QUEUE_US = 500_000;
-
-  /** The mean by which rounding and the safety margins lower an echo. */
-  static final long MEAN_MARGIN_US =
-      (1 << OFFSET_SHIFT) / 2
-          + 2 * ClockBound.MAX_TIMESTAMP_LEAD_US
-          + (MAX_QUEUE_US >> ClockBound.DRIFT_SHIFT);
 
   /** For each entry: device ID and boot tag, then offset and request flag. */
   private final long[] entries;
@@ -35,34 +51,35 @@ public final class Echoes implements Message {
   /** Whether the requests among the entries ask for a reply ahead of the next beacon. */
   private final boolean isUrgent;
 
-  private Echoes(long[] entries, boolean isUrgent) {
+  private final Precision precision;
+
+  private Echoes(long[] entries, boolean isUrgent, Precision precision) {
+    this.precision = precision;
     this.isUrgent = isUrgent;
     this.entries = entries;
   }
 
   /** Creates the echoes for {@code targets}, and records that they were sent. */
-  static Echoes create(List<Neighbor> targets, boolean isUrgent, long nowUs) {
+  static Echoes create(List<Neighbor> targets, boolean isUrgent, Precision precision, long nowUs) {
     long[] entries = new long[2 * targets.size()];
     int size = 0;
     for (Neighbor target : targets) {
-      long offsetUs =
-          target.clock.getInboundOffsetUs(nowUs + MAX_QUEUE_US)
-              - 2 * ClockBound.MAX_TIMESTAMP_LEAD_US;
+      long offsetUs = target.clock.getInboundOffsetUs(nowUs + MAX_QUEUE_US) - precision.marginUs;
       boolean isRequest = target.getHandshake().onEchoSent(offsetUs, target.isListed, nowUs);
       entries[size++] = getTarget(target.getId(), target.bootIdHigh);
-      entries[size++] = (offsetUs >> OFFSET_SHIFT) << 1 | (isRequest ? 1 : 0);
+      entries[size++] = (offsetUs >> precision.shift) << 1 | (isRequest ? 1 : 0);
     }
-    return new Echoes(entries, isUrgent);
+    return new Echoes(entries, isUrgent, precision);
   }
 
   private static Echoes decode(WireReader reader) {
-    boolean isUrgent = reader.readVarint(1) == 1;
+    int flags = reader.readVarint(3);
     long[] entries = new long[2 * (reader.getRemaining() / ENTRY_BYTES)];
     for (int index = 0; index < entries.length; index += 2) {
       entries[index] = reader.readUnsigned(ENTRY_BYTES - OFFSET_BYTES);
       entries[index + 1] = reader.readUnsigned(OFFSET_BYTES);
     }
-    return new Echoes(entries, isUrgent);
+    return new Echoes(entries, (flags & 1) != 0, Precision.values()[flags >> 1]);
   }
 
   /** Passes the entry for this boot of {@code deviceId} to {@code sender}, or returns false. */
@@ -70,9 +87,11 @@ public final class Echoes implements Message {
     long target = getTarget(deviceId, bootIdHigh);
     for (int index = 0; index < entries.length; index += 2) {
       if (entries[index] == target) {
-        long offsetModuloUs = (entries[index + 1] >> 1) << OFFSET_SHIFT;
-        // Sign extension from 48 bits undoes the modulus.
-        long ageUs = (nowUs - timestampUs - offsetModuloUs) << 16 >> 16;
+        long offsetModuloUs = (entries[index + 1] >> 1) << precision.shift;
+        int unusedBits = Long.SIZE - OFFSET_BITS - precision.shift;
+        // Sign extension undoes the modulus.
+        long ageUs = (nowUs - timestampUs - offsetModuloUs) << unusedBits >> unusedBits;
+        sender.clock.setEchoPrecision(precision);
         sender.onEcho(timestampUs, ageUs, (entries[index + 1] & 1) != 0, isUrgent, nowUs);
         return true;
       }
@@ -91,7 +110,7 @@ public final class Echoes implements Message {
 
   @Override
   public void encode(WireWriter writer) {
-    writer.writeU8(isUrgent ? 1 : 0);
+    writer.writeU8(precision.ordinal() << 1 | (isUrgent ? 1 : 0));
     for (int index = 0; index < entries.length; index += 2) {
       writer.writeUnsigned(entries[index], ENTRY_BYTES - OFFSET_BYTES);
       writer.writeUnsigned(entries[index + 1], OFFSET_BYTES);

@@ -218,6 +218,22 @@ public final class LinkLayer {
     }
   }
 
+  /** Makes the radio's clock bounds 0.35 ms tighter from now on, which matters over many hops. */
+  public void useFineClockBounds() {
+    BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
+    if (beaconSender != null) {
+      beaconSender.useFineEchoes();
+    }
+  }
+
+  /** Tightens the neighbors' bounds on this node's clock, at most once a second. */
+  public void refreshClockBounds(Medium medium) {
+    BeaconSender beaconSender = findEarlySender(medium);
+    if (beaconSender != null) {
+      beaconSender.requestEchoRefresh();
+    }
+  }
+
   private void onEchoDue(Neighbor neighbor) {
     BeaconSender beaconSender = findEarlySender(neighbor.getMedium());
     if (beaconSender != null) {

@@ -23,6 +23,7 @@ final class NeighborClock {
   /** This node's clock minus the neighbor's, from its echoes. */
   private final ClockBound outbound = new ClockBound();
 
+  private Echoes.Precision echoPrecision = Echoes.Precision.COARSE;
   private int accessDelayUs;
 
   /** The age of the last echo by the bound, which is at least the shortest recent round trip. */
@@ -41,11 +42,16 @@ final class NeighborClock {
     return isContradicted;
   }
 
+  void setEchoPrecision(Echoes.Precision precision) {
+    echoPrecision = precision;
+  }
+
   /** Records an echo, by which the datagram stamped {@code timestampUs} is at most that old. */
   void onEcho(long timestampUs, long ageUs, long nowUs) {
     long sampleUs = nowUs - ageUs - timestampUs;
     outbound.addSample(sampleUs, timestampUs);
-    roundTripUs = Math.max(0, nowUs - toLocalTimeUs(timestampUs));
+    // During a slew the age can seem to be less than the margins that every echo has.
+    roundTripUs = Math.max(echoPrecision.getMeanErrorUs(), nowUs - toLocalTimeUs(timestampUs));
     if (sampleUs + inbound.getOffsetUs(nowUs) > TOLERANCE_US) {
       inbound.limitOffset(timestampUs - nowUs, nowUs);
     }
@@ -64,7 +70,7 @@ final class NeighborClock {
   /** Returns the best recent round trip, as the last echo showed it. */
   long getBestRoundTripUs(long timestampUs, long nowUs) {
     return -(outbound.getOffsetUs(timestampUs) + inbound.getOffsetUs(nowUs))
-        - Echoes.MEAN_MARGIN_US;
+        - echoPrecision.getMeanErrorUs();
   }
 
   /** Returns by how much the last datagram was slower than the fastest recent one. */

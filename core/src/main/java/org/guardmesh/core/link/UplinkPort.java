@@ -56,7 +56,8 @@ public final class UplinkPort {
   public void sendKeepalive(Neighbor peer, Message message) {
     long nowUs = context.getNowUs();
     long deadlineUs = nowUs + Echoes.MAX_QUEUE_US;
-    for (Message part : List.of(Echoes.create(List.of(peer), false, nowUs), message)) {
+    for (Message part :
+        List.of(Echoes.create(List.of(peer), false, Echoes.Precision.COARSE, nowUs), message)) {
       scheduler.enqueue(
           Medium.UPLINK, peer, TrafficClass.SIGNAL, scheduler.encode(part), deadlineUs);
     }

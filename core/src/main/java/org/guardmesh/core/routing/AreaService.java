@@ -16,6 +16,7 @@ final class AreaService {
   private static final long INTERVAL_SPREAD_US = 4_000_000;
 
   private final NodeContext context;
+  private final LinkLayer link;
   private final Flooder flooder;
   private final AreaTable areas;
   private final AreaOriginator originator;
@@ -30,6 +31,7 @@ final class AreaService {
       AreaTable areas,
       AreaOriginator originator) {
     this.context = context;
+    this.link = link;
     this.flooder = flooder;
     this.areas = areas;
     this.originator = originator;
@@ -52,6 +54,7 @@ final class AreaService {
   void activate() {
     if (!isActive) {
       isActive = true;
+      link.useFineClockBounds();
       scheduleEvaluation();
     }
   }

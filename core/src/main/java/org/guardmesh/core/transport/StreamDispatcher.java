@@ -2,10 +2,12 @@ package org.guardmesh.core.transport;
 
 import java.util.Objects;
 import org.guardmesh.core.airtime.FlowRank;
+import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Router;
+import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.cache.Chunk;
@@ -70,6 +72,7 @@ final class StreamDispatcher {
   private final ForwardingEngine.StreamQueue queue;
   private final AnypathForwarder.Flow anypath;
   private final CommandPolicy command;
+  private final RoutingService routing;
   private final Repairer repairer;
   private final LanRepairer lanRepairer;
   private final LanRepeater lanRepeater;
@@ -82,6 +85,7 @@ final class StreamDispatcher {
     context = services.context();
     timing =
         state.getProfile().equals(MediaProfile.VOICE) ? services.voiceTiming() : services.timing();
+    routing = services.routing();
     sites = services.sites();
     gradient = services.gradient();
     this.state = state;
@@ -90,7 +94,10 @@ final class StreamDispatcher {
     MediaProfile profile = state.getProfile();
     BurstEncoder encoder =
         new BurstEncoder(
-            state, clock, this::createAdvert, state.isSource() ? 0 : context.getRandom().nextInt());
+            state,
+            clock,
+            (egress, nowUs) -> prepareBurst(services.link(), egress, nowUs),
+            state.isSource() ? 0 : context.getRandom().nextInt());
     queue = services.engine().createQueue(profile, store, grant, encoder, this::createCustody);
     anypath = services.forwarder().createFlow(state.getId(), store, grant, encoder);
     Signaler signaler = new Signaler(context, services.link(), timing, profile, grant);
@@ -104,7 +111,7 @@ final class StreamDispatcher {
     lanRepairer = new LanRepairer(parts);
     lanRepeater = new LanRepeater(services.link(), queue);
     responder = new Responder(parts, demand, this::createAdvert);
-    Router router = services.routing().getRouter();
+    Router router = routing.getRouter();
     int source = StreamId.getSource(state.getId());
     JoinRoute.Finder finder = excludedIds -> router.findSubscriptionRoute(source, excludedIds);
     if (subscribers == null) {
@@ -128,6 +135,14 @@ final class StreamDispatcher {
       tree = new LeaseTree(parts, upstreams, subscribers, repairer, responder, finder);
       keyframes = null;
     }
+  }
+
+  /** Returns the advert of a burst that this node sends. */
+  private Advert prepareBurst(LinkLayer link, Egress egress, long nowUs) {
+    if (state.getProfile().equals(MediaProfile.VOICE) && routing.hasAreas() && clock.isLongPath()) {
+      link.refreshClockBounds(egress.medium());
+    }
+    return createAdvert(egress, nowUs);
   }
 
   /** Returns the forwarder of a stream that is not voice. */
@@ -198,7 +213,7 @@ final class StreamDispatcher {
               || burst.custody() != null
               || (recoding != null && recoding.isCommandBound()));
     }
-    long captureUs = clock.boundCaptureUs(sender, burst, nowUs);
+    long captureUs = clock.boundCaptureUs(sender, burst, routing.hasAreas(), nowUs);
     if (captureUs < nowUs - maxAgeUs || captureUs > nowUs) {
       context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_STALE);
       return;

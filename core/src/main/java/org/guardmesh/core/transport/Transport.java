@@ -72,6 +72,7 @@ public final class Transport {
   private static final Listener NO_LISTENER = new Listener() {};
 
   private final NodeContext context;
+  private final RoutingService routing;
   private final Flooder flooder;
   private final CommandGradient gradient;
   private final RadioAirtime airtime;
@@ -100,6 +101,7 @@ public final class Transport {
     this.airtime = airtime;
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
+    this.routing = routing;
     Router router = routing.getRouter();
     this.uplink = uplink;
     uplinkIngress =
@@ -250,6 +252,11 @@ public final class Transport {
   /** Returns whether hosts are so slow that a hop costs far more time than airtime. */
   public boolean isLatencyBound() {
     return timing.isLatencyBound();
+  }
+
+  /** Returns whether a path can be longer than any in one venue. */
+  public boolean hasLongPaths() {
+    return routing.hasAreas();
   }
 
   /** Adds a stream from an announcement, whether that was flooded or sent to this node. */

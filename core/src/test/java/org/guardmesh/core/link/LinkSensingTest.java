@@ -200,6 +200,23 @@ class LinkSensingTest {
     }
   }
 
+  @Test
+  void shouldTightenTheClockBoundToTheLinksDelayOnRequest() {
+    List<TestDevice> devices = network.addGuards(10);
+    network.connectAll(devices, Link.CLEAN);
+    List<LinkLayer> links = bootAll(devices);
+    links.forEach(LinkLayer::useFineClockBounds);
+    network.runForMs(7000);
+    for (int step = 0; step < 20; step++) {
+      links.forEach(link -> link.refreshClockBounds(Medium.RADIO));
+      network.runForMs(1000);
+      for (Neighbor neighbor : links.get(0).getNeighbors()) {
+        long localUs = neighbor.toLocalTimeUs(devices.get(neighbor.getId() - 1).getTimeUs());
+        assertThat(devices.get(0).getTimeUs() - localUs).isBetween(0L, Link.CLEAN.delayUs() + 1000);
+      }
+    }
+  }
+
   static List<LinkLayer> bootAll(List<TestDevice> devices) {
     return devices.stream().map(device -> device.bootLinkStack().link()).toList();
   }

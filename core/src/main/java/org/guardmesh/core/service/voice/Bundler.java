@@ -65,11 +65,14 @@ final class Bundler {
 
   /**
    * Returns the speech that a chunk spans. Many talkers trade delay for fewer datagrams, and on
-   * slow hosts a long path needs the time that the third frame would take.
+   * slow hosts a long path needs the time that the third frame would take. So does an emergency
+   * that may cross a campus, where the shorter interval also reveals each loss sooner.
    */
-  static long getSpanUs(int talkerCount, boolean isLatencyBound) {
+  static long getSpanUs(int talkerCount, boolean isLatencyBound, boolean isDistantEmergency) {
     int extraCount = Math.min(MAX_EXTRA_FRAME_COUNT, talkerCount / TALKERS_PER_EXTRA_FRAME);
-    return NORMAL_SPAN_US + FRAME_INTERVAL_US * (isLatencyBound ? -1 : extraCount);
+    return NORMAL_SPAN_US
+        + FRAME_INTERVAL_US
+            * (isLatencyBound || (isDistantEmergency && extraCount == 0) ? -1 : extraCount);
   }
 
   void add(VoiceFrame frame, long spanUs) {

@@ -86,7 +86,10 @@ final class Talker {
     if (transmission == null || writer == null) {
       return false;
     }
-    transmission.send(frame, Bundler.getSpanUs(claims.countAlive(), transport.isLatencyBound()));
+    boolean isDistantEmergency = level != Precedence.NORMAL && transport.hasLongPaths();
+    transmission.send(
+        frame,
+        Bundler.getSpanUs(claims.countAlive(), transport.isLatencyBound(), isDistantEmergency));
     if (writer.isRefused()) {
       timer.scheduleAt(context.getNowUs());
     }

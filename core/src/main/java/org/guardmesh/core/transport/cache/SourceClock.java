@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport.cache;
 
 import org.guardmesh.core.link.Neighbor;
+import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.message.BurstHeader;
 
@@ -17,6 +18,12 @@ public final class SourceClock {
   /** A longer path is accepted after the shorter has been silent for this long. */
   private static final long DEPTH_TIMEOUT_US = 5_000_000;
 
+  /** Over fewer links, the error of the bound is under a fifteenth of the age limit of voice. */
+  private static final int MIN_LONG_PATH_DEPTH = 12;
+
+  private static final int WEAK_LINK_COST = 4 * Neighbor.UNIT_COST;
+  private static final int MAX_LINK_WEIGHT = 3;
+
   private boolean hasSample;
   private long sampleSourceUs;
   private long sampleLocalUs;
@@ -26,6 +33,11 @@ public final class SourceClock {
   /** Returns how many links this node's bound is composed of; 0 at the source. */
   public int getDepth() {
     return depth;
+  }
+
+  /** Returns whether the bound has so many links that it is worth airtime to tighten each. */
+  public boolean isLongPath() {
+    return depth >= MIN_LONG_PATH_DEPTH;
   }
 
   /**
@@ -43,7 +55,7 @@ public final class SourceClock {
   }
 
   /** Returns a lower bound on a symbol's capture time, or {@link Neighbor#UNKNOWN_TIME}. */
-  public long boundCaptureUs(Neighbor sender, BurstHeader burst, long nowUs) {
+  public long boundCaptureUs(Neighbor sender, BurstHeader burst, boolean hasLongPaths, long nowUs) {
     if (toLocalTimeUs(burst.chunk().sourceTimeUs()) > nowUs) {
       // A capture in the future shows that a clock has exceeded the drift allowance.
       hasSample = false;
@@ -52,10 +64,20 @@ public final class SourceClock {
     long localUs = sender.toLocalTimeUs(burst.senderCaptureUs());
     if (localUs != Neighbor.UNKNOWN_TIME
         && localUs <= nowUs
-        && acceptDepth(burst.clockDepth() + 1, nowUs)) {
+        && acceptDepth(burst.clockDepth() + (hasLongPaths ? countLinks(sender) : 1), nowUs)) {
       addSample(burst.chunk().sourceTimeUs(), localUs);
     }
     return toLocalTimeUs(burst.chunk().sourceTimeUs());
+  }
+
+  /**
+   * A weak link rarely delivers echoes, so its bound is loose. As one link, it would displace the
+   * tighter bound over the good links that it spans.
+   */
+  private static int countLinks(Neighbor sender) {
+    return sender.getMedium() == Medium.RADIO
+        ? Math.min(MAX_LINK_WEIGHT, 1 + sender.getStableCost() / WEAK_LINK_COST)
+        : 1;
   }
 
   /**
