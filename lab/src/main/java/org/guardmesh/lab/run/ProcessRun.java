@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.guardmesh.lab.check.CheckResult;
 import org.guardmesh.lab.check.Checker;
 import org.guardmesh.lab.history.HistoryReader;
@@ -143,11 +144,14 @@ public final class ProcessRun {
               "The emulator stalled for %.0f ms, which can break a promise that has a time limit.",
               result.modelLag().maxMs()));
     }
-    List<String> saturatedHosts =
-        result.loadsByHost().entrySet().stream()
-            .filter(entry -> entry.getValue().isSaturated())
-            .map(Map.Entry::getKey)
-            .toList();
+    List<String> throttledHosts = listHosts(result, RunResult.HostLoad::isThrottled);
+    if (!throttledHosts.isEmpty()) {
+      out.println(
+          "A hypervisor withheld half of a second's CPU time from "
+              + String.join(", ", throttledHosts)
+              + ", which can freeze their viewers: replace these hosts.");
+    }
+    List<String> saturatedHosts = listHosts(result, RunResult.HostLoad::isSaturated);
     if (!saturatedHosts.isEmpty()) {
       out.println(
           "The cores of "
@@ -174,6 +178,13 @@ public final class ProcessRun {
               "The p99 lag is over %.0f ms: the hosts are too small or too busy, and this run's timings are not valid.",
               RunResult.MAX_P99_LAG_MS));
     }
+  }
+
+  private static List<String> listHosts(RunResult result, Predicate<RunResult.HostLoad> filter) {
+    return result.loadsByHost().entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static void printProgress(

@@ -66,6 +66,11 @@ public record RunResult(
    */
   public record HostLoad(double maxBusyShare, double maxStealShare, boolean hasRealTimePriority) {
     private static final double SATURATED_SHARE = 0.95;
+    private static final double THROTTLED_SHARE = 0.5;
+
+    boolean isThrottled() {
+      return maxStealShare >= THROTTLED_SHARE;
+    }
 
     /** With real-time priority, the lag stays low although the nodes wait for cores. */
     boolean isSaturated() {
