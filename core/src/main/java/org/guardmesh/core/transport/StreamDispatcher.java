@@ -12,6 +12,7 @@ import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.OverlapDecoder;
 import org.guardmesh.core.transport.cache.SourceClock;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.custody.CommandPolicy;
@@ -68,6 +69,7 @@ final class StreamDispatcher {
   private final ChunkStore store;
   private final Grant grant;
   private final UpstreamTable upstreams = new UpstreamTable();
+  private final OverlapDecoder overlaps;
   private final SourceClock clock = new SourceClock();
   private final ForwardingEngine.StreamQueue queue;
   private final AnypathForwarder.Flow anypath;
@@ -91,6 +93,7 @@ final class StreamDispatcher {
     this.state = state;
     this.store = store;
     this.grant = grant;
+    overlaps = new OverlapDecoder(store, chunk -> onComplete(chunk, context.getNowUs()));
     MediaProfile profile = state.getProfile();
     BurstEncoder encoder =
         new BurstEncoder(
@@ -267,8 +270,14 @@ final class StreamDispatcher {
       if (chunk.isComplete()) {
         onComplete(chunk, nowUs);
       } else {
-        repairer.onSymbol(chunk, burstEndUs, nowUs);
+        overlaps.onProgress(chunk);
+        if (!chunk.isComplete()) {
+          repairer.onSymbol(chunk, burstEndUs, nowUs);
+        }
       }
+    } else if (symbol.isOverlapping()) {
+      chunk.addWaitingSymbol(symbol);
+      overlaps.onProgress(chunk);
     }
     tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
     if (burst.chunk().isKeyframe() && chunk.getHeader().isKeyframe()) {
@@ -385,6 +394,7 @@ final class StreamDispatcher {
     repairer.onComplete(chunk);
     command.onComplete(chunk, nowUs);
     tree.onComplete(chunk, isNewest, nowUs);
+    overlaps.onProgress(chunk);
   }
 
   private void pushByCustody(Chunk chunk) {

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.coding.OverlapCode;
 import org.guardmesh.core.transport.coding.RandomCode;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.Symbol;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A chunk that this node holds in whole, in part, or only knows to exist. */
 public final class Chunk {
+  private static final int MAX_WAITING_COUNT = 3 * ChunkHeader.MAX_SYMBOL_COUNT;
+
   private final int layer;
   private final int sequence;
   private final long discoveredUs;
@@ -26,6 +30,15 @@ public final class Chunk {
   private long captureUs;
   private Symbol[] symbols = new Symbol[0];
   private int symbolCount;
+
+  /** Overlapping symbols that wait for the previous chunk. */
+  private final List<Symbol> waitingSymbols = new ArrayList<>(0);
+
+  /** The previous chunk's content, for as long as an overlapping symbol is undecoded. */
+  private byte @Nullable [] previousData;
+
+  private int previousPartCount;
+
   private @Nullable RandomCode randomCode;
   private long progressUs;
   private byte @Nullable [] data;
@@ -72,10 +85,11 @@ public final class Chunk {
   public byte[] getData() {
     if (data == null) {
       data =
-          symbols.length == 1 && symbols[0].getCoefficients()[0] == 1
+          symbols.length == 1 && !symbols[0].isOverlapping() && symbols[0].getCoefficients()[0] == 1
               ? symbols[0].getPayload()
               : decode();
       symbols = new Symbol[0];
+      previousData = null;
     }
     return data;
   }
@@ -115,7 +129,7 @@ public final class Chunk {
   }
 
   public int getMissingCount() {
-    return header == null ? ChunkHeader.MAX_SYMBOL_COUNT : header.getSymbolCount() - symbolCount;
+    return header == null ? ChunkHeader.MAX_SYMBOL_COUNT : header.getSymbolCount() - getRank();
   }
 
   /** Returns how many independent symbols this node holds. */
@@ -255,6 +269,73 @@ public final class Chunk {
     }
     this.captureUs = Math.max(this.captureUs, captureUs);
     expiryUs = this.captureUs + maxAgeUs;
+    if (symbol.isOverlapping()) {
+      addWaitingSymbol(symbol);
+      return false;
+    }
+    return addIfIndependent(symbol);
+  }
+
+  /** Stores an overlapping symbol. Even that of a complete chunk can repair the previous one. */
+  public void addWaitingSymbol(Symbol symbol) {
+    if (waitingSymbols.size() < MAX_WAITING_COUNT
+        && symbol.getBurst().chunk().length() == getHeader().length()
+        && !getHeader().isKeyframe()) {
+      waitingSymbols.add(symbol);
+    }
+  }
+
+  /** Returns how many overlapping symbols wait for the previous chunk. */
+  public int getWaitingCount() {
+    return waitingSymbols.size();
+  }
+
+  List<Symbol> getWaitingSymbols() {
+    return waitingSymbols;
+  }
+
+  /** Counts the waiting symbols as this chunk's own, now that {@code previous} is complete. */
+  void acceptWaitingSymbols(Chunk previous) {
+    for (Symbol symbol : waitingSymbols) {
+      if (!isComplete && addIfIndependent(symbol)) {
+        previousData = previous.getData();
+        previousPartCount = previous.getHeader().getSymbolCount();
+      }
+    }
+    waitingSymbols.clear();
+  }
+
+  /** Supplies the index and the payload of each independent symbol of this chunk alone. */
+  void forEachSymbol(BiConsumer<Integer, byte[]> consumer) {
+    ErasureCode code = isComplete ? new ErasureCode(getData(), getRank()) : null;
+    for (int index = 0; index < getRank(); index++) {
+      if (code == null) {
+        consumer.accept(symbols[index].getIndex(), getOwnPayload(symbols[index]));
+      } else {
+        consumer.accept(index, code.encode(index));
+      }
+    }
+  }
+
+  /** Completes the chunk with content that was decoded together with another chunk's. */
+  void setDecodedData(byte[] decodedData) {
+    data = decodedData;
+    isComplete = true;
+    symbols = new Symbol[0];
+    previousData = null;
+  }
+
+  private byte[] getOwnPayload(Symbol symbol) {
+    return symbol.isOverlapping()
+        ? OverlapCode.addPreviousTerm(
+            symbol.getPayload(),
+            new ErasureCode(Objects.requireNonNull(previousData), previousPartCount),
+            symbol.getIndex(),
+            getHeader().getSymbolBytes())
+        : symbol.getPayload();
+  }
+
+  private boolean addIfIndependent(Symbol symbol) {
     boolean isIndependent =
         randomCode == null
             ? !hasIndex(symbol.getIndex())
@@ -278,14 +359,13 @@ public final class Chunk {
 
   private byte[] decode() {
     byte[] decoded = null;
-    byte[][] payloads = new byte[symbolCount][];
-
     for (int index = 0; index < symbolCount; index++) {
-      payloads[index] = symbols[index].getPayload();
 
       decoded = decoded == null ? symbols[index].getDecodedChunk() : decoded;
     }
     if (decoded == null) {
+      byte[][] payloads = new byte[symbolCount][];
+      Arrays.setAll(payloads, index -> getOwnPayload(symbols[index]));
       byte[][] coefficients = new byte[symbolCount][];
       Arrays.setAll(coefficients, index -> symbols[index].getCoefficients());
       decoded = ErasureCode.decode(payloads, coefficients, getHeader().length());

@@ -32,7 +32,16 @@ public final class ErasureCode {
 
   /** Returns coded symbol {@code index}. */
   public byte[] encode(int index) {
-    int[] factors = GaloisField.toElements(getCoefficients(rows.length, index));
+    return combine(getCoefficients(rows.length, index));
+  }
+
+  int getPartCount() {
+    return rows.length;
+  }
+
+  /** Returns the sum of the parts, each times its coefficient. */
+  byte[] combine(byte[] coefficients) {
+    int[] factors = GaloisField.toElements(coefficients);
     return GaloisField.toBytes(GaloisField.combine(rows, factors), symbolBytes);
   }
 

@@ -92,6 +92,11 @@ public record ChunkHeader(
     return getSymbolCount() > MAX_SYMBOL_COUNT;
   }
 
+  /** Returns whether a symbol can combine this chunk with an adjacent one of the same kind. */
+  public boolean canOverlap() {
+    return getLayer() == 0 && !isKeyframe;
+  }
+
   public int getSymbolBytes() {
     return ErasureCode.getSymbolBytes(length, getSymbolCount());
   }

@@ -1,6 +1,7 @@
 package org.guardmesh.core.transport.message;
 
 import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.coding.OverlapCode;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.Message;
 import org.guardmesh.core.wire.MessageType;
@@ -18,17 +19,29 @@ public final class Symbol implements Message {
   private final int index;
   private final int remaining;
   private final int serial;
+  private final boolean isOverlapping;
   private final @Nullable Recoding recoding;
   private final byte[] payload;
   private byte @Nullable [] decodedChunk;
 
   public Symbol(BurstHeader burst, int index, int remaining, int serial, byte[] payload) {
-    this(burst, index, remaining, serial, null, payload);
+    this(burst, index, remaining, serial, false, payload);
+  }
+
+  /** Creates a symbol that includes the previous chunk if it {@link #isOverlapping}. */
+  public Symbol(
+      BurstHeader burst,
+      int index,
+      int remaining,
+      int serial,
+      boolean isOverlapping,
+      byte[] payload) {
+    this(burst, index, remaining, serial, isOverlapping, null, payload);
   }
 
   /** Creates a recoded symbol of a keyframe. */
   public Symbol(BurstHeader burst, Recoding recoding, byte[] payload) {
-    this(burst, 0, 0, 0, recoding, payload);
+    this(burst, 0, 0, 0, false, recoding, payload);
   }
 
   private Symbol(
@@ -36,8 +49,10 @@ public final class Symbol implements Message {
       int index,
       int remaining,
       int serial,
+      boolean isOverlapping,
       @Nullable Recoding recoding,
       byte[] payload) {
+    this.isOverlapping = isOverlapping;
     this.recoding = recoding;
     this.burst = burst;
     this.index = index;
@@ -47,16 +62,20 @@ public final class Symbol implements Message {
   }
 
   private static Symbol decode(WireReader reader) {
-    int bits = reader.readVarint(4 * MAX_REMAINING_COUNT + 3);
+    int bits = reader.readVarint(8 * MAX_REMAINING_COUNT + 7);
     BurstHeader burst = BurstHeader.decode(reader, (bits & 1) != 0);
     ChunkHeader chunk = burst.chunk();
     if ((bits & 2) == 0) {
-      return new Symbol(
-          burst,
-          reader.readU8(),
-          bits >> 2,
-          reader.readU8(),
-          reader.readBytes(chunk.getSymbolBytes()));
+      int index = reader.readU8();
+      int serial = reader.readU8();
+      boolean isOverlapping = (bits & 4) != 0;
+      if (isOverlapping && (!chunk.canOverlap() || index < OverlapCode.MIN_INDEX)) {
+        throw new MalformedException(
+            "symbol " + index + " of chunk " + chunk.sequence() + " cannot overlap");
+      }
+      int size = chunk.getSymbolBytes();
+      size += isOverlapping ? reader.readVarint(ChunkHeader.MAX_SYMBOL_BYTES - size) : 0;
+      return new Symbol(burst, index, bits >> 3, serial, isOverlapping, reader.readBytes(size));
     }
     if (!chunk.isKeyframe()) {
       throw new MalformedException(
@@ -84,6 +103,11 @@ public final class Symbol implements Message {
   /** Returns how many symbols of the stream the sender has put on the radio, modulo 256. */
   public int getSerial() {
     return serial;
+  }
+
+  /** Returns whether the payload includes the previous chunk; see {@link OverlapCode}. */
+  public boolean isOverlapping() {
+    return isOverlapping;
   }
 
   public @Nullable Recoding getRecoding() {
@@ -118,11 +142,17 @@ public final class Symbol implements Message {
   @Override
   public void encode(WireWriter writer) {
     writer.writeVarint(
-        remaining << 2 | (recoding == null ? 0 : 2) | (burst.custody() == null ? 0 : 1));
+        remaining << 3
+            | (isOverlapping ? 4 : 0)
+            | (recoding == null ? 0 : 2)
+            | (burst.custody() == null ? 0 : 1));
     burst.encode(writer);
     if (recoding == null) {
       writer.writeU8(index);
       writer.writeU8(serial);
+      if (isOverlapping) {
+        writer.writeVarint(payload.length - burst.chunk().getSymbolBytes());
+      }
     } else {
       recoding.encode(writer);
     }

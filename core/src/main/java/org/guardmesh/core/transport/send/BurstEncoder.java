@@ -7,6 +7,7 @@ import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.SourceClock;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.coding.ErasureCode;
+import org.guardmesh.core.transport.coding.OverlapCode;
 import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.BurstHeader;
 import org.guardmesh.core.transport.message.Custody;
@@ -30,26 +31,41 @@ public final class BurstEncoder {
     this.firstIndex = firstIndex;
   }
 
+  /** Returns a burst of {@code chunk}, whose symbols overlap {@code previous} unless it is null. */
   public List<Symbol> encode(
-      Chunk chunk, Egress egress, int count, @Nullable Custody custody, long nowUs) {
+      Chunk chunk,
+      @Nullable Chunk previous,
+      Egress egress,
+      int count,
+      @Nullable Custody custody,
+      long nowUs) {
 
     BurstHeader burst = createHeader(chunk, egress, custody, nowUs);
     int symbolCount = chunk.getHeader().getSymbolCount();
     // A chunk of one symbol needs no coding: every symbol is a copy.
-    ErasureCode code = symbolCount == 1 ? null : new ErasureCode(chunk.getData(), symbolCount);
+    ErasureCode code =
+        symbolCount == 1 && previous == null ? null : new ErasureCode(chunk.getData(), symbolCount);
+    ErasureCode previousCode =
+        previous == null
+            ? null
+            : new ErasureCode(previous.getData(), previous.getHeader().getSymbolCount());
+    int size =
+        Math.max(
+            chunk.getHeader().getSymbolBytes(),
+            previous == null ? 0 : previous.getHeader().getSymbolBytes());
     // Two forwarders whose indexes overlap for one chunk do not overlap for the next.
     int offset = (firstIndex * (2 * chunk.getSequence() + 1)) >>> 24;
     List<Symbol> symbols = new ArrayList<>(count);
     for (int remaining = count - 1; remaining >= 0; remaining--) {
       int index = code == null ? 0 : (offset + chunk.countSentSymbol()) % ErasureCode.INDEX_COUNT;
       radioSerial += egress.medium() == Medium.RADIO ? 1 : 0;
+      index += previous != null && index < OverlapCode.MIN_INDEX ? ErasureCode.INDEX_COUNT / 2 : 0;
+      byte[] payload = code == null ? chunk.getData() : code.encode(index);
+      if (previousCode != null) {
+        payload = OverlapCode.addPreviousTerm(payload, previousCode, index, size);
+      }
       symbols.add(
-          new Symbol(
-              burst,
-              index,
-              remaining,
-              radioSerial & 0xff,
-              code == null ? chunk.getData() : code.encode(index)));
+          new Symbol(burst, index, remaining, radioSerial & 0xff, previous != null, payload));
     }
     return symbols;
   }

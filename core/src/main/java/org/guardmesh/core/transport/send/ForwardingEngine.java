@@ -363,7 +363,13 @@ public final class ForwardingEngine {
     Custody custody = queue.custodySource.onBurst(chunk, burst.egress, endUs);
     long deadlineUs =
         chunk.getLayer() == 0 ? chunk.getExpiryUs() : nowUs + ENHANCEMENT_DELAY_LIMIT_US;
-    for (Symbol symbol : queue.encoder.encode(chunk, burst.egress, count, custody, nowUs)) {
+    // A requester, or a candidate for custody, may lack the previous chunk.
+    Chunk previous =
+        burst.policies.size() == 1 && !burst.isRepair && custody == null
+            ? burst.policies.get(0).findOverlappedChunk(chunk, burst.egress)
+            : null;
+    for (Symbol symbol :
+        queue.encoder.encode(chunk, previous, burst.egress, count, custody, nowUs)) {
       burst.egress.send(link, trafficClass, symbol, deadlineUs);
       if (isRadio) {
         queue.grant.chargeSymbol(symbol, custody != null);

@@ -4,14 +4,18 @@ import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.Chunk;
+import org.guardmesh.core.transport.cache.ChunkStore;
+import org.guardmesh.core.transport.cache.OverlapDecoder;
 import org.guardmesh.core.transport.cache.StreamState;
 import org.guardmesh.core.transport.egress.Egress;
 import org.guardmesh.core.transport.message.ChunkHeader;
+import org.guardmesh.core.transport.message.MediaProfile;
 import org.guardmesh.core.transport.send.ChannelTiming;
 import org.guardmesh.core.transport.send.ForwardingEngine;
 import org.guardmesh.core.transport.send.Grant;
 import org.guardmesh.core.transport.send.NextHopPolicy;
 import org.guardmesh.core.transport.tree.StreamParts;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the share of each chunk that this node's {@link Credit} stands for. */
 final class CreditSender implements NextHopPolicy {
@@ -41,8 +45,12 @@ final class CreditSender implements NextHopPolicy {
 
   private static final long PUSH_TIMEOUT_US = 400_000;
 
+  /** On a quieter channel, a prompt repair is affordable, and enhancement depends on it. */
+  private static final double MIN_OVERLAP_PRESSURE = 0.35;
+
   private final StreamState state;
 
+  private final ChunkStore store;
   private final SourceDepth depth;
   private final Grant grant;
   private final ChannelTiming timing;
@@ -55,6 +63,7 @@ final class CreditSender implements NextHopPolicy {
   CreditSender(StreamParts parts, SourceDepth depth) {
     this.depth = depth;
     state = parts.state();
+    store = parts.store();
 
     grant = parts.grant();
     timing = parts.timing();
@@ -115,6 +124,18 @@ final class CreditSender implements NextHopPolicy {
             ? TreeLoad.interpolate(REDUNDANT_COPY_COUNT, OVERLOAD_COPY_COUNT, overload)
             : QUIET_COPY_COUNT;
     return chunk.getHeardCopyCount() < maxCopyCount;
+  }
+
+  @Override
+  public @Nullable Chunk findOverlappedChunk(Chunk chunk, Egress egress) {
+    Chunk previous = store.findComplete(0, chunk.getSequence() - 1);
+    return egress.medium() == Medium.RADIO
+            && TreeLoad.getPressure(grant.getBaseLoad()) >= MIN_OVERLAP_PRESSURE
+            && state.getProfile().equals(MediaProfile.VIDEO)
+            && OverlapDecoder.canOverlap(chunk)
+            && OverlapDecoder.canOverlap(previous)
+        ? previous
+        : null;
   }
 
   @Override

@@ -167,6 +167,11 @@ public final class CreditTree implements Tree, TreeRole, Requester.Member {
   }
 
   @Override
+  public boolean isMainSupplier() {
+    return credit.get() >= 1 || !leaseEndsUs.isEmpty();
+  }
+
+  @Override
   public double getPressure() {
     return grant.getQueueingDelayUs() > 0 ? 1 : TreeLoad.getPressure(grant.getBaseLoad());
   }
@@ -212,6 +217,9 @@ public final class CreditTree implements Tree, TreeRole, Requester.Member {
         && !isPreview()
         && !state.isSource()) {
       grant.onWatchedSymbol(nowUs);
+    }
+    if (symbol.isOverlapping()) {
+      requester.onOverlappingSymbol(nowUs);
     }
     if (wasMissing) {
       depth.onSymbol(symbol.getBurst().advert().cost(), nowUs);

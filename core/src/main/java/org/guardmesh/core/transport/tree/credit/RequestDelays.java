@@ -60,11 +60,16 @@ final class RequestDelays {
                 : TreeLoad.interpolate(LEAF_IDLE_US, LEAF_LOADED_US, member.getPressure())));
   }
 
+  /** Returns the same for a member with a picture, at its position among the neighbors. */
+  long getJitteredSilenceUs() {
+    return (long) (jitterFactor * getSilenceUs(false));
+  }
+
   /** Returns how much later than its interval the next chunk may arrive. */
   long getOverdueUs() {
     return (long)
         (TreeLoad.interpolate(IDLE_OVERDUE_US, OVERDUE_US, member.getPressure())
-            + jitterFactor * getSilenceUs(false));
+            + getJitteredSilenceUs());
   }
 
   /**

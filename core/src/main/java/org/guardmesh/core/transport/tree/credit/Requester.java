@@ -7,7 +7,6 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Timer;
-import org.guardmesh.core.transport.cache.ArrivalClock;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.ChunkWindow;
@@ -68,6 +67,9 @@ final class Requester {
 
     boolean isForwarder();
 
+    /** Returns whether neighbors get whole chunks from this node, and so share its delays. */
+    boolean isMainSupplier();
+
     /** Returns whether a viewer here, or behind this node, waits for its first picture. */
     boolean isUrgent(long nowUs);
 
@@ -88,6 +90,7 @@ final class Requester {
   private final BranchRoute route;
   private final Member member;
   private final RequestDelays delays;
+  private final OverlapRepair overlapRepair;
   private final Timer timer;
   private final List<Chunk> enhancements = new ArrayList<>(0);
   private int firstSequence = NOT_STARTED;
@@ -125,6 +128,7 @@ final class Requester {
     this.route = route;
     this.member = member;
     delays = new RequestDelays(member, context.getRandom());
+    overlapRepair = new OverlapRepair(store, delays, state.getProfile().chunkIntervalUs());
     timer = context.createTimer(this::requestIfDue);
   }
 
@@ -233,6 +237,10 @@ final class Requester {
         Math.max(allowedUs, nowUs + (member.isUrgent(nowUs) ? URGENT_US / 2 : CHECK_DELAY_US)));
   }
 
+  void onOverlappingSymbol(long nowUs) {
+    overlapRepair.onOverlappingSymbol(nowUs);
+  }
+
   /** Records that the stream, or what is known of it, has changed. */
   void onUpdate(long nowUs) {
     if (isStarted()) {
@@ -281,13 +289,33 @@ final class Requester {
         && TreeLoad.getOverload(grant) < 1;
   }
 
+  /** Returns when to ask for the missing chunk {@code chunk}. */
+  private long getDueUs(Chunk chunk, boolean isUrgent) {
+    int deficitCount = countDeficit(chunk);
+    if (deficitCount <= 0) {
+      return Timer.NEVER;
+    }
+    long dueUs = delays.getDueUs(chunk, isUrgent);
+    return isUrgent || member.isMainSupplier()
+        ? dueUs
+        : Math.max(dueUs, overlapRepair.getRepairEndUs(chunk, deficitCount));
+  }
+
+  /** After several attempts, no chunk relies on the repair of an adjacent one. */
+  private int countDeficit(Chunk chunk) {
+    return chunk.getLayer() > 0 || attemptCount >= OPEN_ATTEMPT_COUNT
+        ? chunk.getMissingCount()
+        : overlapRepair.countDeficit(chunk, chunk.getSequence() > firstSequence);
+  }
+
   private boolean hasCurrentData(long nowUs) {
     return nowUs < getOverdueUs();
   }
 
   private long getOverdueUs() {
-    ArrivalClock arrivals = store.getArrivals();
-    return arrivals.getProgressUs() + state.getProfile().chunkIntervalUs() + delays.getOverdueUs();
+    return overlapRepair.getProgressUs()
+        + state.getProfile().chunkIntervalUs()
+        + delays.getOverdueUs();
   }
 
   private long getAnswerTimeoutUs(int symbolCount, boolean isUrgent) {
@@ -342,11 +370,10 @@ final class Requester {
     List<Chunk> missing = findMissingChunks(nowUs);
     long dueUs = isBranchDue ? nowUs : getOverdueUs();
     for (Chunk chunk : missing) {
-      dueUs = Math.min(dueUs, delays.getDueUs(chunk, isUrgent));
+      dueUs = Math.min(dueUs, getDueUs(chunk, isUrgent));
     }
     if (!missing.isEmpty() && !isBranchDue && !missing.get(0).isEmpty()) {
-      dueUs =
-          Math.max(dueUs, Math.min(delays.getDueUs(missing.get(0), isUrgent), nowUs + URGENT_US));
+      dueUs = Math.max(dueUs, Math.min(getDueUs(missing.get(0), isUrgent), nowUs + URGENT_US));
     }
     if (supplier != null && supplier.getMedium() != Medium.RADIO) {
       dueUs = Math.min(dueUs, requestUs + RENEWAL_US);
@@ -429,14 +456,14 @@ final class Requester {
     for (Chunk chunk : missing) {
       boolean isDue =
           isBranchDue
-              || delays.getDueUs(chunk, isUrgent) <= nowUs + delays.getSilenceUs(isUrgent) / 2
+              || getDueUs(chunk, isUrgent) <= nowUs + delays.getSilenceUs(isUrgent) / 2
               || (isUrgent && chunk.getSequence() < store.getKnownSequence());
       if (isDue
+          && countDeficit(chunk) > 0
           && deficits.size() < SymbolRequest.MAX_DEFICIT_COUNT
           && countSymbols(deficits) < MAX_SYMBOL_COUNT) {
         deficits.add(
-            new SymbolRequest.Deficit(
-                chunk.getLayer(), chunk.getSequence(), chunk.getMissingCount()));
+            new SymbolRequest.Deficit(chunk.getLayer(), chunk.getSequence(), countDeficit(chunk)));
         requested = requested == null && chunk.getLayer() == 0 ? chunk : requested;
         enhancements.remove(chunk);
       }
