@@ -168,7 +168,7 @@ public final class AnypathForwarder {
         // Other candidates may be free to forward the part.
         return;
       } else if (progress > 0 && ownCost < knownCost) {
-        double share = HoldOff.getShare(progress);
+        double share = HoldOff.getShare(HoldOff.selectLimits(header), progress);
         take(
             this,
             table,
@@ -207,7 +207,11 @@ public final class AnypathForwarder {
         PartTable table, Chunk chunk, int index, AnypathFrame frame, long endUs) {
       for (PendingPart part : pending) {
         if (part.matches(table, chunk, index) && part.sendCount == 0 && !part.isOrigin) {
-          part.waitShare = Math.max(part.waitShare, HoldOff.getShare(frame.cost() - part.cost));
+          part.waitShare =
+              Math.max(
+                  part.waitShare,
+                  HoldOff.getShare(
+                      HoldOff.selectLimits(chunk.getHeader()), frame.cost() - part.cost));
           part.dueUs =
               Math.max(part.dueUs, endUs + (long) (part.waitShare * frame.holdOffMs() * 1_000));
         }

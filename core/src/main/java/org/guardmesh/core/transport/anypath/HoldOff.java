@@ -14,16 +14,28 @@ final class HoldOff {
    * @param ageBudgetUs hold-offs shrink so that a part reaches command at about this age
    * @param minLateUs but not below this
    */
-  record Limits(long idleUs, long loadedUs, long ageBudgetUs, long minLateUs) {}
+  record Limits(long idleUs, long loadedUs, long ageBudgetUs, long minLateUs, Curve curve) {}
+
+  /**
+   * How the wait falls with a receiver's progress.
+   *
+   * @param maxProgress a receiver with this much progress does not wait
+   * @param exponent the higher it is, the sooner the better receivers forward, and the more often
+   *     two of them do so before they can hear each other
+   */
+  record Curve(double maxProgress, double exponent) {}
+
+  private static final Curve PROMPT = new Curve(2.6 * AnypathCost.UNIT, 2.2);
+  private static final Curve LINEAR = new Curve(2.2 * AnypathCost.UNIT, 1);
 
   static final long MAX_US = 120_000;
-  static final Limits ROUTINE = new Limits(40_000, MAX_US, 550_000, 50_000);
+  static final Limits ROUTINE = new Limits(40_000, MAX_US, 550_000, 50_000, LINEAR);
 
   /** A pinned feed must be live at command, which a frame of over 500 ms is not. */
-  static final Limits PINNED = new Limits(40_000, 80_000, 380_000, 35_000);
+  static final Limits PINNED = new Limits(40_000, 80_000, 380_000, 35_000, PROMPT);
 
   /** For voice, and for a keyframe that a screen waits for. */
-  static final Limits URGENT = new Limits(25_000, 48_000, 280_000, 25_000);
+  static final Limits URGENT = new Limits(25_000, 48_000, 280_000, 25_000, PROMPT);
 
   private static final double FULL_LOAD = 0.3;
   private static final double MEAN_WAIT_SHARE = 0.45;
@@ -34,12 +46,6 @@ final class HoldOff {
   private static final double MIN_CANDIDATE_COUNT = 1.0 / 6;
 
   private static final long MIN_US = 8_000;
-
-  /** A receiver with this much progress does not wait. */
-  private static final double MAX_PROGRESS = 2.6 * AnypathCost.UNIT;
-
-  /** The best receiver should wait little, and the others long enough to learn of its copy. */
-  private static final double SHORTFALL_EXPONENT = 2.2;
 
   private static final double RETRY_SHARE = 0.45;
   private static final long MIN_RETRY_US = 20_000;
@@ -78,8 +84,8 @@ final class HoldOff {
   /**
    * Returns the share of the limit that a receiver waits, whose cost is lower by {@code progress}.
    */
-  static double getShare(int progress) {
-    double shortfall = Math.max(0, 1 - progress / MAX_PROGRESS);
-    return StrictMath.pow(shortfall, SHORTFALL_EXPONENT);
+  static double getShare(Limits limits, int progress) {
+    double shortfall = Math.max(0, 1 - progress / limits.curve().maxProgress());
+    return StrictMath.pow(shortfall, limits.curve().exponent());
   }
 }

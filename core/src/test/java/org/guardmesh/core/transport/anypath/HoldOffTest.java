@@ -16,11 +16,13 @@ class HoldOffTest {
 
   @Test
   void shareFallsFromAllToNothingAsTheProgressGrows() {
-    assertThat(HoldOff.getShare(0)).isOne();
-    assertThat(IntStream.of(UNIT * 3 / 2, UNIT, UNIT / 2, 0).mapToDouble(HoldOff::getShare))
+    assertThat(HoldOff.getShare(HoldOff.URGENT, 0)).isOne();
+    assertThat(
+            IntStream.of(UNIT * 3 / 2, UNIT, UNIT / 2, 0)
+                .mapToDouble(progress -> HoldOff.getShare(HoldOff.URGENT, progress)))
         .isSorted()
         .doesNotHaveDuplicates();
-    assertThat(HoldOff.getShare(5 * UNIT)).isZero();
+    assertThat(HoldOff.getShare(HoldOff.URGENT, 5 * UNIT)).isZero();
   }
 
   @Test
