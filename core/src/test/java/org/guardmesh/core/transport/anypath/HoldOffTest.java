@@ -15,6 +15,14 @@ class HoldOffTest {
   private static final int CROWD_COUNT = 20;
 
   @Test
+  void routineVideoWaitsLongerThanVoiceForTheSameProgress() {
+    assertThat(HoldOff.getShare(HoldOff.ROUTINE, UNIT))
+        .isStrictlyBetween(
+            HoldOff.getShare(HoldOff.URGENT, UNIT), HoldOff.getShare(HoldOff.ROUTINE, UNIT / 2));
+    assertThat(HoldOff.getShare(HoldOff.ROUTINE, 3 * UNIT)).isZero();
+  }
+
+  @Test
   void shareFallsFromAllToNothingAsTheProgressGrows() {
     assertThat(HoldOff.getShare(HoldOff.URGENT, 0)).isOne();
     assertThat(

@@ -31,6 +31,13 @@ class MediaMessagesTest {
     return List.of(
         createSymbol(FEED, ChunkHeader.MAX_BYTES, 200, CUSTODY, ""),
         createSymbol(FEED | 1, 100, 0, null, "stewards"),
+        new Symbol(
+            createSymbol(FEED, 1, 0, null, "").getBurst(),
+            255,
+            9,
+            255,
+            true,
+            new byte[ChunkHeader.MAX_SYMBOL_BYTES]),
         new AnypathFrame(
             0xffff,
             255,
