@@ -57,6 +57,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [distant-viewers](design/distant-viewers.md): Distant viewers, large keyframes and request storms.
 - [join-time](design/join-time.md): The slowest joins.
 - [keyframe-path](design/keyframe-path.md): Keyframes as recoded generations.
+- [overlapping-code](design/overlapping-code.md): Fewer transmissions in trees and on the path.
 - [keyframe-storms](design/keyframe-storms.md): Keyframe storms.
 - [media-age-and-floor](design/media-age-and-floor.md): Frame age and floor control.
 - [media-misses](design/media-misses.md): Media limits that 577b671 missed.
