@@ -356,11 +356,14 @@ final class Viewer implements ChunkConsumer {
       refusalProbe.reset();
       return true;
     }
-    refusalProbe.update(
-        refusal,
-        Math.max(
-            getContactUs(),
-            refusal == Refusal.NO_AIRTIME ? previews.getLastSymbolUs() : Timer.DISTANT_PAST_US));
+    long contactUs = getContactUs();
+    if (refusal == Refusal.NO_AIRTIME && stream != null) {
+      // Broadcasts cross an overloaded path that loses routed probes and replies.
+      contactUs =
+          Math.max(
+              contactUs, Math.max(previews.getLastSymbolUs(), stream.getState().getAnnouncedUs()));
+    }
+    refusalProbe.update(refusal, contactUs);
     if (refusal == Refusal.NO_AIRTIME && nowUs - startUs < START_GRACE_US) {
       // Viewers that start together wait for each other, so that one probe stands for all.
       return true;
