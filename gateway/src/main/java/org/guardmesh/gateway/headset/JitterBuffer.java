@@ -1,12 +1,14 @@
 package org.guardmesh.gateway.headset;
 
 import java.util.ArrayDeque;
+import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.gateway.audio.AudioLevel;
 import org.guardmesh.gateway.audio.VoiceDecoder;
 
 /**
- * One talker's frames, which play back to back. An underrun lengthens the buffer, and a deadline or
- * a surplus shortens it, by the rules of journal/design/browser-voice.md. Times are local.
+ * One talker's frames, which play back to back. An underrun lengthens the buffer. Pauses shorten
+ * it, and so does dropping a backlog that would be late; see journal/design/headset.md. Times are
+ * local.
  */
 final class JitterBuffer {
   /** The wait of a talker's first frame, while the jitter is unknown. */
@@ -18,8 +20,11 @@ final class JitterBuffer {
   /** The buffer shrinks by the wait that no frame of this period needed. */
   private static final long WINDOW_US = 200_000;
 
-  /** A pause is shortened inaudibly. Without one, at most one frame is dropped in this period. */
-  private static final long AUDIBLE_DROP_INTERVAL_US = 100_000;
+  /** A frame with less time until its deadline misses the mouth-to-ear target of 300 ms. */
+  private static final long TARGET_SLACK_US = VoiceFrame.MAX_AGE_US - 290_000;
+
+  /** Frames that span more than this are a backlog, and not one bundle. */
+  private static final long BACKLOG_US = 70_000;
 
   private static final double QUIET_DBFS = -40;
   private static final int MAX_CONCEALED_COUNT = 3;
@@ -39,7 +44,6 @@ final class JitterBuffer {
   private long windowEndUs = Long.MIN_VALUE;
   private long minWaitUs;
   private long surplusUs;
-  private long nextAudibleDropUs = Long.MIN_VALUE;
 
   void addFrame(Frame frame) {
     frames.add(frame);
@@ -71,14 +75,19 @@ final class JitterBuffer {
     }
     long waitUs = nowUs - frame.arrivalUs();
     long slackUs = frame.deadlineUs() - playTimeUs;
-    if (!isPlaying && waitUs < startWaitUs && slackUs > Speaker.BLOCK_US * 2) {
+    long newestSlackUs = frames.getLast().deadlineUs() - playTimeUs;
+    boolean hasBacklog = newestSlackUs - slackUs > BACKLOG_US;
+    // On a path that is always slow, dropping frames would gain nothing.
+    boolean canCatchUp = newestSlackUs > TARGET_SLACK_US + BACKLOG_US;
+    long minSlackUs = canCatchUp ? TARGET_SLACK_US : 0;
+    if (!isPlaying && waitUs < startWaitUs && !hasBacklog && slackUs > Speaker.BLOCK_US * 2) {
       return false;
     }
     long missingCount = isPlaying ? frame.number() - nextNumber : 0;
     if (missingCount > 0
         && missingCount <= MAX_CONCEALED_COUNT
         && samples.length > 0
-        && slackUs > 2 * AudioDevice.getDurationUs(samples.length)) {
+        && slackUs > minSlackUs + 2 * AudioDevice.getDurationUs(samples.length)) {
       nextNumber++;
       setSamples(decoder.concealLoss(samples.length));
       return true;
@@ -87,7 +96,7 @@ final class JitterBuffer {
     nextNumber = frame.number() + 1;
     short[] decoded = decoder.decodePacket(frame.payload());
     long durationUs = AudioDevice.getDurationUs(decoded.length);
-    if (durationUs <= slackUs && !dropIfSurplus(decoded, waitUs, nowUs)) {
+    if (slackUs >= Math.max(durationUs, minSlackUs) && !dropIfSurplus(decoded, waitUs, nowUs)) {
       isPlaying = true;
       startWaitUs = MARGIN_US;
       setSamples(decoded);
@@ -109,14 +118,10 @@ final class JitterBuffer {
     minWaitUs = Math.min(minWaitUs, waitUs);
     surplusUs = Math.min(surplusUs, waitUs - MARGIN_US);
     long durationUs = AudioDevice.getDurationUs(decoded.length);
-    boolean isDropped =
-        surplusUs >= durationUs
-            && (AudioLevel.measureDbfs(decoded) < QUIET_DBFS
-                || (surplusUs >= 2 * durationUs && nowUs >= nextAudibleDropUs));
+    boolean isDropped = surplusUs >= durationUs && AudioLevel.measureDbfs(decoded) < QUIET_DBFS;
     if (isDropped) {
       surplusUs -= durationUs;
       minWaitUs -= durationUs;
-      nextAudibleDropUs = nowUs + AUDIBLE_DROP_INTERVAL_US;
     }
     return isDropped;
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import javax.sound.sampled.SourceDataLine;
 import org.guardmesh.gateway.audio.VoiceEncoder;
 import org.guardmesh.gateway.client.DeviceClock;
@@ -59,9 +60,8 @@ final class Speaker extends DeviceThread {
     int[] mix = new int[VoiceEncoder.getFrameLength(AudioDevice.SAMPLE_RATE_HZ)];
     ByteBuffer block = ByteBuffer.allocate(mix.length * Short.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     try (SourceDataLine line = device.openOutput()) {
-      long bufferUs = AudioDevice.getDurationUs(line.getBufferSize() / Short.BYTES);
       while (!isStopped()) {
-        mixBlock(mix, bufferUs);
+        mixBlock(mix, waitForSpace(line, block.capacity()));
         block.clear();
         for (int sample : mix) {
           block.putShort((short) Math.max(Short.MIN_VALUE, Math.min(Short.MAX_VALUE, sample)));
@@ -75,19 +75,30 @@ final class Speaker extends DeviceThread {
     }
   }
 
+  /**
+   * Sleeps until {@code line} can take {@code byteCount} bytes, and returns the duration of what it
+   * still holds. A block that waited in {@code write} would be older, and that method polls.
+   */
+  private static long waitForSpace(SourceDataLine line, int byteCount) {
+    int freeBytes = line.available();
+    long waitUs = AudioDevice.getDurationUs(Math.max(0, byteCount - freeBytes) / Short.BYTES);
+    LockSupport.parkNanos(waitUs * 1_000);
+    return AudioDevice.getDurationUs((line.getBufferSize() - freeBytes) / Short.BYTES) - waitUs;
+  }
+
   @Override
   void onFailure() {
     workingUntilUs = Long.MIN_VALUE;
   }
 
-  private void mixBlock(int[] mix, long bufferUs) {
+  private void mixBlock(int[] mix, long queuedUs) {
     for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
       task.run();
     }
     Arrays.fill(mix, 0);
     long nowUs = DeviceClock.getLocalTimeUs();
     buffersByTalker.values().removeIf(buffer -> buffer.isIdle(nowUs));
-    buffersByTalker.values().forEach(buffer -> buffer.addSamples(mix, nowUs, nowUs + bufferUs));
+    buffersByTalker.values().forEach(buffer -> buffer.addSamples(mix, nowUs, nowUs + queuedUs));
     sampleIndexesByCue.entrySet().removeIf(cue -> !cue.getKey().addSamples(cue.getValue(), mix));
     sampleIndexesByCue.replaceAll((cue, index) -> index + mix.length);
   }

@@ -62,11 +62,17 @@ class JitterBufferTest {
   }
 
   @Test
-  void returnsToAShortDelayAfterAStall() {
+  void dropsOnlyThePartOfABacklogThatWouldPlayAfter300Ms() {
     List<Long> timesUs =
-        playTone(200, number -> (number >= 20 && number < 35 ? 36 : number + 1) * FRAME_US);
+        playTone(200, number -> (number >= 20 && number < 38 ? 38 : number + 1) * FRAME_US);
 
-    assertThat(timesUs.get(timesUs.size() - 1) - 199 * FRAME_US).isLessThanOrEqualTo(4 * FRAME_US);
+    assertThat(timesUs).hasSize(196);
+    assertThat(timesUs.get(195) - 199 * FRAME_US).isLessThan(300_000);
+  }
+
+  @Test
+  void playsEverythingFromAPathThatIsAlwaysSlow() {
+    assertThat(playTone(90, number -> (number / 3 * 3 + 16) * FRAME_US)).hasSize(90);
   }
 
   @Test

@@ -44,17 +44,22 @@ class HeadsetBenchmark {
 
       Duration listenerTime = listener.getCpuTime();
       Duration talkerTime = talker.getCpuTime();
+      double spokenMs = 0;
       pulse.speak(speech);
       for (int press = 0; press < PRESS_COUNT; press++) {
+        int startIndex = mouth.getSampleCount();
         talker.setKey(HeadsetProcess.TALK_KEY, true);
         Thread.sleep(PRESS_MS);
         talker.setKey(HeadsetProcess.TALK_KEY, false);
+        spokenMs += mouth.measureSoundMs(startIndex);
         Thread.sleep(1_000);
       }
       // The pauses' CPU time counts too, and their duration does not.
       printCpuShare("listening", listener, listenerTime, PRESS_COUNT * PRESS_MS);
       printCpuShare("talking", talker, talkerTime, PRESS_COUNT * PRESS_MS);
       Percentiles.printDistribution("mouth to ear", measureDelaysMs(mouth, ear));
+      System.out.printf(
+          Locale.ROOT, "heard: %.1f%% of the speech%n", 100 * ear.measureSoundMs(0) / spokenMs);
     }
   }
 

@@ -62,6 +62,19 @@ final class Recording {
     return startTimeMs;
   }
 
+  /** Returns for how long the samples from {@code startIndex} on are not silent. */
+  double measureSoundMs(int startIndex) {
+    double[] recorded = getSamples();
+    int step = SAMPLE_RATE_HZ / 100;
+    int soundSampleCount = 0;
+    for (int start = startIndex; start + step <= recorded.length; start += step) {
+      if (Arrays.stream(recorded, start, start + step).anyMatch(sample -> sample > 0.03)) {
+        soundSampleCount += step;
+      }
+    }
+    return getDurationMs(soundSampleCount);
+  }
+
   /** Returns for how long the samples from {@code startIndex} on have a tone of {@code hz}. */
   double measureToneMs(int startIndex, int hz) {
     double[] recorded = getSamples();
