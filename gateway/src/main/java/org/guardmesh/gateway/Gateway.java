@@ -21,6 +21,7 @@ import org.guardmesh.gateway.headset.HeadsetConnector;
 import org.guardmesh.gateway.headset.HeadsetSettings;
 import org.guardmesh.gateway.rtsp.RtspConnector;
 import org.guardmesh.gateway.rtsp.RtspSettings;
+import org.guardmesh.gateway.patch.PatchConnector;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.input.InputException;
@@ -48,6 +49,7 @@ public final class Gateway implements AutoCloseable {
     Map<String, Function<YamlMapping, Connector>> parsers = new TreeMap<>();
     parsers.put("cameras", block -> new CameraConnector(CameraSettings.read(block)));
     parsers.put("rtsp", block -> new RtspConnector(RtspSettings.read(block)));
+    parsers.put("radio", PatchConnector::new);
     return parsers;
   }
 

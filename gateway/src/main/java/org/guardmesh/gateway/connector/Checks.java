@@ -1,7 +1,13 @@
 package org.guardmesh.gateway.connector;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.guardmesh.core.platform.Role;
+import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
+import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.storage.IoErrors;
 
@@ -13,6 +19,22 @@ public final class Checks {
   }
 
   private Checks() {}
+
+  public static String checkRole(NodeSettings node, Role expected) throws IOException {
+    Role role = CredentialsFile.read(node.credentialsFile()).getMember().role();
+    String detail = "the device's role is " + role.name().toLowerCase(Locale.ROOT);
+    if (role != expected) {
+      throw new IOException(detail + "; expected " + expected.name().toLowerCase(Locale.ROOT));
+    }
+    return detail;
+  }
+
+  /** Checks {@code directory}, or its parent if it does not exist yet. */
+  public static String checkWritable(Path directory) throws IOException {
+    Path existing = Files.exists(directory) ? directory : directory.toAbsolutePath().getParent();
+    Files.delete(Files.createTempFile(existing, "doctor", null));
+    return directory + " is writable";
+  }
 
   public static Doctor.Finding runCheck(String name, Check check) {
     try {

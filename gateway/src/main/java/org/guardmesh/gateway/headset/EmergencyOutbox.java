@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.gateway.client.DeviceClock;
 import org.guardmesh.gateway.client.NodeConnection;
+import org.guardmesh.gateway.connector.StateDirectory;
 import org.guardmesh.node.api.Json;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.loop.RateLimitedLog;

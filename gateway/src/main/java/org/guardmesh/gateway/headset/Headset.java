@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.guardmesh.gateway.client.DeviceClock;
 import org.guardmesh.gateway.client.NodeConnection;
+import org.guardmesh.gateway.connector.StateDirectory;
 import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.loop.Log;

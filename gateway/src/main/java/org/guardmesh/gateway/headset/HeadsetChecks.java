@@ -3,16 +3,13 @@ package org.guardmesh.gateway.headset;
 import static org.guardmesh.gateway.connector.Checks.runCheck;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.gateway.connector.Checks;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
-import org.guardmesh.node.input.CredentialsFile;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of {@code guardmesh doctor --headset}. */
@@ -24,7 +21,10 @@ final class HeadsetChecks {
     boolean isPlaying = "playing".equals(findHeadsetState(node));
     return List.of(
         runCheck(
-            "headset", () -> checkRole(node) + (isPlaying ? "; it plays" : "; it does not play")),
+            "headset",
+            () ->
+                Checks.checkRole(node, Role.GUARD)
+                    + (isPlaying ? "; it plays" : "; it does not play")),
         runCheck("talk_key", () -> checkKey(settings.talkKey())),
         runCheck("emergency_key", () -> checkKey(settings.emergencyKey())),
         runCheck(
@@ -42,7 +42,7 @@ final class HeadsetChecks {
               device.openInput().close();
               return "the audio device records";
             }),
-        runCheck("state_directory", () -> checkDirectory(settings.stateDirectory())));
+        runCheck("state_directory", () -> Checks.checkWritable(settings.stateDirectory())));
   }
 
   private static @Nullable Object findHeadsetState(NodeSettings node) {
@@ -53,23 +53,8 @@ final class HeadsetChecks {
     }
   }
 
-  private static String checkRole(NodeSettings node) throws IOException {
-    Role role = CredentialsFile.read(node.credentialsFile()).getMember().role();
-    if (role != Role.GUARD) {
-      throw new IOException(
-          "the device's role is " + role.name().toLowerCase(Locale.ROOT) + "; expected guard");
-    }
-    return "the device is a guard's";
-  }
-
   private static String checkKey(HeadsetSettings.Key key) throws IOException {
     KeyReader.openDevice(key.device()).close();
     return key.device() + " opens";
-  }
-
-  private static String checkDirectory(Path directory) throws IOException {
-    Path existing = Files.exists(directory) ? directory : directory.toAbsolutePath().getParent();
-    Files.delete(Files.createTempFile(existing, "doctor", null));
-    return directory + " is writable";
   }
 }

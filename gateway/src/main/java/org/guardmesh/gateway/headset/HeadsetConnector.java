@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.guardmesh.gateway.audio.VoiceEncoder;
 import org.guardmesh.gateway.connector.Connector;
+import org.guardmesh.gateway.connector.StateDirectory;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.loop.Daemons;

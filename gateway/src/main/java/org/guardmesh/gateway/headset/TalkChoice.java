@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.guardmesh.gateway.connector.StateDirectory;
 import org.guardmesh.gateway.headset.OpenRecords.Item;
 import org.guardmesh.gateway.headset.Transmitter.Target;
 import org.jspecify.annotations.Nullable;

@@ -46,6 +46,7 @@ final class Operations {
   private final EventLoop loop;
   private final IncidentService incidents;
   private final HeadsetLink headset;
+  private final PatchTable patches;
   private final Map<String, Operation> operationsByName = new HashMap<>();
   private final Map<String, Operation> operationsByRoute = new TreeMap<>();
 
@@ -65,6 +66,7 @@ final class Operations {
     addImmediate("get_incidents", "GET /incidents", List.of("closed_limit"), this::listIncidents);
     addReport("clock", reports::getClock);
     headset = new HeadsetLink(loop, mesh.getContext().getConfig().role());
+    patches = new PatchTable(sessions, getDirectory(), mesh.getContext().getConfig().role());
     addReport("status", () -> describeStatus(reports));
     addReport("roster", reports::describeRoster);
     addReport("contacts", reports::describeContacts);
@@ -115,9 +117,14 @@ final class Operations {
     return headset;
   }
 
+  PatchTable getPatches() {
+    return patches;
+  }
+
   private Map<String, ?> describeStatus(NodeReports reports) {
     Map<String, @Nullable Object> status = reports.getStatus();
     status.put("headset", headset.getState());
+    status.put("patches", patches.listPatches());
     return status;
   }
 

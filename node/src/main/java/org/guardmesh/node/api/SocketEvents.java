@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.guardmesh.core.api.session.SessionListener;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.service.alert.AlertApi;
@@ -39,6 +40,10 @@ final class SocketEvents implements SessionListener {
   private final boolean isRemote;
   private boolean isMakingPreviews;
   private boolean isAttended = true;
+
+  /** The talkgroups that this client may hear if it is a radio patch, or else null. */
+  private @Nullable Predicate<String> patchFilter;
+
   private long writabilityChangeUs;
   private boolean hasUnflushedWrites;
 
@@ -233,6 +238,9 @@ final class SocketEvents implements SessionListener {
 
   @Override
   public void onVoiceFrame(int source, String talkgroup, VoiceFrame frame) {
+    if (patchFilter != null && !patchFilter.test(talkgroup)) {
+      return;
+    }
     linkDelay.onVoiceSent(getTimeUs());
     send(
         new BinaryWebSocketFrame(
@@ -246,7 +254,13 @@ final class SocketEvents implements SessionListener {
 
   @Override
   public boolean isInteractive() {
-    return true;
+    return patchFilter == null;
+  }
+
+  /** Makes this client a radio patch, which exchanges speech with the device's pages. */
+  void setPatch(Predicate<String> talkgroupFilter) {
+    patchFilter = talkgroupFilter;
+    isAttended = false;
   }
 
   @Override

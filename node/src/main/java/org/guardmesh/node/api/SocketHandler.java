@@ -33,6 +33,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   private final RateLimitedLog log = new RateLimitedLog();
   private final ClientSession session;
   private final HeadsetLink headset;
+  private final PatchTable patches;
   private final Map<String, Operation> sessionOperations = new HashMap<>();
 
   SocketHandler(Connection connection, ApiServer.Services services) {
@@ -82,6 +83,9 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
         "update_headset",
         List.of("talkgroup", "private", "answered_orders"),
         headset::forwardUpdate);
+    patches = services.operations().getPatches();
+    add("report_patch", PatchTable.REPORT_FIELDS, request -> patches.reportPatch(events, request));
+    add("set_patch", List.of("name", "enabled"), patches::switchPatch);
   }
 
   private void add(String name, List<String> fieldNames, Operations.Action action) {
@@ -125,6 +129,7 @@ final class SocketHandler extends ConnectionHandler<WebSocketFrame> {
   public void channelInactive(ChannelHandlerContext context) {
     session.close();
     headset.removeClient(events);
+    patches.removeClient(events);
   }
 
   private void handleText(ByteBuf content) {

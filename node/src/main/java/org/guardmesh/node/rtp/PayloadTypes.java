@@ -3,7 +3,7 @@ package org.guardmesh.node.rtp;
 import java.util.Map;
 
 /** The static payload types (RFC 3551, section 6), none of which is a format of an input. */
-final class PayloadTypes {
+public final class PayloadTypes {
   private static final int COMFORT_NOISE = 13;
   private static final int LAST_SPEECH_TYPE = 18;
   private static final int FIRST_VIDEO_TYPE = 24;
@@ -36,7 +36,7 @@ final class PayloadTypes {
   }
 
   /** Returns the message for a packet of {@code type} on an input that expects {@code format}. */
-  static String describeDiscard(int type, String format) {
+  public static String describeDiscard(int type, String format) {
     String name = NAMES.containsKey(type) ? " (" + NAMES.get(type) + ")" : "";
     return "ignored payload type " + type + name + ", which is not the input's " + format;
   }

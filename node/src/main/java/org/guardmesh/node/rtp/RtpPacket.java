@@ -5,12 +5,12 @@ import org.guardmesh.core.wire.WireReader;
 import org.guardmesh.core.wire.WireWriter;
 
 /** An RTP packet (RFC 3550, section 5.1), without its contributing sources and extension. */
-record RtpPacket(
+public record RtpPacket(
     int payloadType, boolean isMarked, int sequence, int timestamp, int ssrc, byte[] payload) {
   static final int VERSION_BITS = 0x80;
 
   /** Throws {@link MalformedException} unless {@code bytes} is an RTP packet with a payload. */
-  static RtpPacket decode(byte[] bytes) {
+  public static RtpPacket decode(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     int flags = reader.readU8();
     int markerAndType = reader.readU8();
@@ -34,7 +34,7 @@ record RtpPacket(
     return ssrc == other.ssrc && payloadType == other.payloadType;
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     WireWriter writer = new WireWriter();
     writer.writeU8(VERSION_BITS);
     writer.writeU8(payloadType | (isMarked ? 0x80 : 0));

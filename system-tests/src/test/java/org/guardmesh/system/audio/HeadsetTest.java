@@ -197,7 +197,7 @@ class HeadsetTest {
   @Test
   void doctorNamesAMissingKeyAndASecondHeadsetIsRefused() throws Exception {
     Process second = headset.createBuilder("headset").redirectErrorStream(true).start();
-    assertThat(second.inputReader().lines()).anyMatch(line -> line.contains("by another headset"));
+    assertThat(second.inputReader().lines()).anyMatch(line -> line.contains("by another process"));
     assertThat(second.waitFor()).isEqualTo(2);
 
     Files.delete(nodes.getConfigFile(1).resolveSibling("keys"));

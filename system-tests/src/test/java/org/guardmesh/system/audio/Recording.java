@@ -5,6 +5,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
+import org.guardmesh.core.service.voice.VoiceFrame;
+import org.guardmesh.gateway.audio.VoiceDecoder;
 import org.guardmesh.node.loop.Daemons;
 import org.guardmesh.node.testing.Waits;
 import org.guardmesh.system.console.Waveforms;
@@ -35,6 +38,17 @@ final class Recording {
             // The samples so far remain.
           }
         });
+  }
+
+  /** Decodes {@code frames}, and joins them without gaps. */
+  Recording(List<VoiceFrame> frames) {
+    VoiceDecoder decoder = new VoiceDecoder(2 * SAMPLE_RATE_HZ);
+    for (VoiceFrame frame : frames) {
+      short[] decoded = decoder.decodePacket(frame.payload());
+      for (int index = 0; index < decoded.length; index += 2) {
+        addSample(decoded[index] / 32_768.0);
+      }
+    }
   }
 
   private synchronized void addSample(double sample) {

@@ -168,9 +168,9 @@ public final class ClientSession {
   }
 
   /**
-   * Speech of this device passes only between its RTP gateway and its other clients, unless it is
-   * an all-call: a gateway or a second page would echo its own talker. The recorder stores it at
-   * its capture.
+   * Speech of this device passes only between its RTP gateway or a radio patch and its other
+   * clients, unless it is an all-call: a gateway or a second page would echo its own talker. The
+   * recorder stores it at its capture.
    */
   boolean isAudible(Speech speech, @Nullable SessionListener localTalker) {
     boolean isSelected = sessions.getTalkgroups().isAudible(listener, speech);

@@ -44,12 +44,21 @@ export interface Status extends Device {
   guard_silence_ms: number | null;
   private_call: CallStatus | null;
   headset: "playing" | "silent" | null;
+  patches?: Patch[];
   disk_error: string | null;
   revoked: boolean;
   awaiting_key: boolean;
   awaiting_assignments: boolean;
   version: string;
   position: ReportedPosition | null;
+}
+
+export interface Patch {
+  name: string;
+  talkgroup: string;
+  enabled: boolean;
+  state: string;
+  detail: string;
 }
 
 export interface CallStatus {

@@ -23,6 +23,7 @@ import { VenueMap } from "./map/venue-map.js";
 import { bindOperatorName } from "./operator.js";
 import { OrderForm } from "./order-form.js";
 import { createOrderPanel } from "./order-panel.js";
+import { createPatchPanel } from "./patch-panel.js";
 import { createRadioPanel } from "./radio-panel.js";
 import { createRollCall } from "./roll-call.js";
 import { bindShowDialog } from "./show-dialog.js";
@@ -62,6 +63,7 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
     () => orderForm.render(),
     createOrderPanel(session, state),
     createRadioPanel(session, state, tiles, call),
+    createPatchPanel(session),
     createReplayPanel(session),
     createFixedRadioList(session),
     createRollCall(session, state, orderForm, guardDialog),

@@ -1,4 +1,4 @@
-package org.guardmesh.gateway.headset;
+package org.guardmesh.gateway.connector;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Small JSON files that outlast the process. They are written on a thread of their own, and a
- * failure is only logged, so that no key waits for the disk or depends on it.
+ * failure is only logged, so that no connector waits for the disk or depends on it.
  */
-final class StateDirectory {
+public final class StateDirectory {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final long CLOSE_TIMEOUT_S = 3;
 
@@ -38,28 +38,28 @@ final class StateDirectory {
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
   private @Nullable FileChannel lockFile;
 
-  StateDirectory(Path directory) {
+  public StateDirectory(Path directory) {
     this.directory = directory;
   }
 
   /**
    * Holds the directory until {@link #close}.
    *
-   * @throws IOException if another headset process holds it, since both would act on each key
+   * @throws IOException if another process holds it, since both would do the same work
    */
-  void lock() throws IOException {
+  public void lock() throws IOException {
     runTask(
         () -> {
           SecretFiles.createDirectories(directory);
           lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         });
     if (lockFile != null && lockFile.tryLock() == null) {
-      throw new IOException("state_directory " + directory + " is in use by another headset");
+      throw new IOException("the state directory " + directory + " is in use by another process");
     }
   }
 
   /** Returns the files that match {@code glob}, by name. A damaged one has no fields. */
-  Map<String, JsonNode> readFiles(String glob) {
+  public Map<String, JsonNode> readFiles(String glob) {
     Map<String, JsonNode> files = new TreeMap<>();
     runTask(
         () -> {
@@ -74,7 +74,7 @@ final class StateDirectory {
     return files;
   }
 
-  void writeFile(String name, Map<String, ?> content) {
+  public void writeFile(String name, Map<String, ?> content) {
     byte[] bytes = Json.encode(content);
     writer.execute(
         () ->
@@ -85,12 +85,12 @@ final class StateDirectory {
                 }));
   }
 
-  void deleteFile(String name) {
+  public void deleteFile(String name) {
     writer.execute(() -> runTask(() -> Files.deleteIfExists(directory.resolve(name))));
   }
 
   /** Waits for the pending writes. */
-  void close() {
+  public void close() {
     writer.shutdown();
     try {
       writer.awaitTermination(CLOSE_TIMEOUT_S, TimeUnit.SECONDS);
@@ -106,7 +106,7 @@ final class StateDirectory {
     try {
       task.run();
     } catch (IOException exception) {
-      Log.warn("state_directory " + directory + ": " + IoErrors.describe(exception));
+      Log.warn("the state directory " + directory + ": " + IoErrors.describe(exception));
     }
   }
 }
