@@ -29,10 +29,9 @@ public final class Checks {
     return detail;
   }
 
-  /** Checks {@code directory}, or its parent if it does not exist yet. */
+  /** Checks {@code directory}, or the ancestor in which it would be created. */
   public static String checkWritable(Path directory) throws IOException {
-    Path existing = Files.exists(directory) ? directory : directory.toAbsolutePath().getParent();
-    Files.delete(Files.createTempFile(existing, "doctor", null));
+    Files.delete(Files.createTempFile(Doctor.findExistingAncestor(directory), "doctor", null));
     return directory + " is writable";
   }
 

@@ -32,6 +32,11 @@ final class AudioDevice {
     return sampleCount * 1_000_000L / SAMPLE_RATE_HZ;
   }
 
+  /** Throws an exception unless there is a device of this name. */
+  void checkName() throws IOException {
+    var unused = findMixer();
+  }
+
   SourceDataLine openOutput() throws IOException {
     try {
       SourceDataLine line = AudioSystem.getSourceDataLine(FORMAT, findMixer());

@@ -18,6 +18,7 @@ import org.guardmesh.node.loop.RateLimitedLog;
  */
 final class EmergencyOutbox {
   private static final String FILE_PREFIX = "press-";
+  private static final long LATE_SAVE_US = 2_000_000;
   private static final long MAX_REQUEST_ID = (1L << 53) - 1;
 
   private static final class Press {
@@ -39,11 +40,14 @@ final class EmergencyOutbox {
 
   private final NodeConnection connection;
   private final StateDirectory state;
+  private final Runnable lateSaveListener;
   private final List<Press> presses = new ArrayList<>();
   private final SecureRandom random = new SecureRandom();
   private final RateLimitedLog log = new RateLimitedLog();
 
-  EmergencyOutbox(NodeConnection connection, StateDirectory state) {
+  /** {@code lateSaveListener} runs when other devices have saved a press that had to wait. */
+  EmergencyOutbox(NodeConnection connection, StateDirectory state, Runnable lateSaveListener) {
+    this.lateSaveListener = lateSaveListener;
     this.connection = connection;
     this.state = state;
     state.readFiles(FILE_PREFIX + "[1-9]*").forEach(this::restorePress);
@@ -95,7 +99,14 @@ final class EmergencyOutbox {
   /** Applies an {@code alert_status} event, or the result of a submission. */
   void onStatus(JsonNode status) {
     if (!status.path("status").asText().equals("sending")) {
-      removePress(status.path("id").asText());
+      String alertId = status.path("id").asText();
+      long nowUs = DeviceClock.getLocalTimeUs();
+      if (presses.stream()
+          .anyMatch(
+              press -> press.alertId.equals(alertId) && nowUs - press.localTimeUs > LATE_SAVE_US)) {
+        lateSaveListener.run();
+      }
+      removePress(alertId);
     }
   }
 

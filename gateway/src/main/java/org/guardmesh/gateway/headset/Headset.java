@@ -64,7 +64,7 @@ final class Headset implements NodeConnection.Listener {
       StateDirectory state) {
     this.speaker = speaker;
     connection = new NodeConnection(loop, node, "headset", this);
-    outbox = new EmergencyOutbox(connection, state);
+    outbox = new EmergencyOutbox(connection, state, () -> speaker.playCue(Cue.SENT));
     choice = new TalkChoice(situation, state);
     transmitter =
         new Transmitter(

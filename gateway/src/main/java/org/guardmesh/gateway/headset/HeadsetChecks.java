@@ -31,6 +31,7 @@ final class HeadsetChecks {
             "speaker",
             () -> {
               // A sound card admits one process, which is the running headset.
+              device.checkName();
               if (!isPlaying) {
                 device.openOutput().close();
               }
@@ -55,6 +56,7 @@ final class HeadsetChecks {
 
   private static String checkKey(HeadsetSettings.Key key) throws IOException {
     KeyReader.openDevice(key.device()).close();
-    return key.device() + " opens";
+    KeyReader.checkCapability(key);
+    return key.device() + " can send the code " + key.code();
   }
 }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.guardmesh.gateway.audio.VoiceEncoder;
 import org.guardmesh.gateway.connector.Connector;
@@ -14,6 +15,8 @@ import org.guardmesh.node.loop.Daemons;
 
 /** A guard's headset, talk key and emergency key; see docs/operating/headset.md. */
 public final class HeadsetConnector implements Connector {
+  private static final long KEY_CHECK_INTERVAL_S = 15;
+
   private final HeadsetSettings settings;
   private final List<Runnable> stopActions = new ArrayList<>();
 
@@ -38,9 +41,22 @@ public final class HeadsetConnector implements Connector {
                     headset.onEmergencyKey();
                   }
                 });
-    Stream.of(settings.talkKey().device(), settings.emergencyKey().device())
-        .distinct()
-        .forEach(path -> startThread(new KeyReader(path, listener)));
+    List<KeyReader> readers =
+        Stream.of(settings.talkKey().device(), settings.emergencyKey().device())
+            .distinct()
+            .map(path -> new KeyReader(path, listener))
+            .toList();
+    readers.forEach(this::startThread);
+    var unused =
+        loop.scheduleWithFixedDelay(
+            () -> {
+              if (!readers.stream().allMatch(KeyReader::isOpen)) {
+                speaker.playCue(Cue.KEY_LOST);
+              }
+            },
+            KEY_CHECK_INTERVAL_S,
+            KEY_CHECK_INTERVAL_S,
+            TimeUnit.SECONDS);
     startThread(speaker);
     stopActions.add(headset::stop);
     stopActions.add(state::close);

@@ -34,6 +34,9 @@ public record HeadsetSettings(
   }
 
   private static Key readKey(YamlMapping key) {
+    if (!key.getString("code").matches("\\d+")) {
+      throw key.createValueError("code", "the key's decimal number, as evtest prints it");
+    }
     return new Key(key.getPath("device").normalize(), key.getInt("code", 1, MAX_KEY_CODE));
   }
 }

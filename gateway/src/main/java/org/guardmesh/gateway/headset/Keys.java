@@ -5,6 +5,7 @@ import org.guardmesh.gateway.audio.VoiceEncoder;
 import org.guardmesh.gateway.client.NodeConnection;
 import org.guardmesh.gateway.headset.OpenRecords.Item;
 import org.guardmesh.gateway.headset.Transmitter.Target;
+import org.guardmesh.node.loop.Log;
 import org.jspecify.annotations.Nullable;
 
 /** What the talk key and the emergency key do. */
@@ -61,6 +62,12 @@ final class Keys {
 
   void onEmergencyKey(boolean isNodeResponsive) {
     Holder holder = situation.getHolder();
+    if (isNodeResponsive && holder.isSuspended()) {
+      // Otherwise a finder's presses would all be raised at the reinstatement.
+      Log.warn("the emergency key was pressed, but the device is suspended");
+      player.accept(Cue.BUSY);
+      return;
+    }
     openRequestId =
         outbox.addPress(holder.getDeviceId() == 0 ? choice.getLastStaffId() : holder.getStaffId());
     transmitter.runAfterFrames(
@@ -70,7 +77,7 @@ final class Keys {
           updateTransmitter();
         });
     // The busy tone says that the press waits for the node.
-    player.accept(isNodeResponsive && !holder.isSuspended() ? Cue.SENT : Cue.BUSY);
+    player.accept(isNodeResponsive ? Cue.SENT : Cue.BUSY);
     if (situation.isCallOpen()) {
       connection.send("end_call");
     }

@@ -40,7 +40,10 @@ final class TalkChoice {
   TalkChoice(Situation situation, StateDirectory state) {
     this.situation = situation;
     this.state = state;
-    JsonNode stored = state.readFiles(FILE_NAME).getOrDefault(FILE_NAME, MissingNode.getInstance());
+    Map<String, JsonNode> files = state.readFiles(FILE_NAME);
+    JsonNode stored = files.getOrDefault(FILE_NAME, MissingNode.getInstance());
+    // A damaged file may have held a private destination, so the first press is refused too.
+    isInCall = stored.path("in_call").asBoolean(!files.isEmpty());
     talkgroup = stored.path("talkgroup").asText();
     isPrivate = stored.path("private").asBoolean();
     staffId = stored.path("staff_id").asText();
@@ -85,9 +88,10 @@ final class TalkChoice {
   void updateChoice() {
     Holder holder = situation.getHolder();
     if (!holder.getStaffId().isEmpty() && !holder.getStaffId().equals(staffId)) {
+      isInCall &= staffId.isEmpty();
       staffId = holder.getStaffId();
       talkgroup = lastZone = "";
-      isPrivate = isIncidentChosen = isInCall = false;
+      isPrivate = isIncidentChosen = false;
     }
     // A zone that becomes private is no longer the zone, and that is no move.
     String current = talkgroup.isEmpty() ? lastZone : talkgroup;
@@ -137,6 +141,7 @@ final class TalkChoice {
   }
 
   private Map<String, ?> formatChoice() {
-    return Map.of("talkgroup", talkgroup, "private", isPrivate, "staff_id", staffId);
+    return Map.of(
+        "talkgroup", talkgroup, "private", isPrivate, "staff_id", staffId, "in_call", isInCall);
   }
 }

@@ -103,6 +103,20 @@ class SituationTest {
   }
 
   @Test
+  void theFirstPressIsRefusedAfterACallHasEndedDuringARestart() throws IOException {
+    situation.setStatus(
+        parse("{'id': 1, 'staff_id': 's1', 'private_call': {'state': 'connected'}}"));
+    choice.updateChoice();
+    state.close();
+    state = new StateDirectory(directory);
+    choice = new TalkChoice(situation, state);
+    setAssignment("s1", "north", "supervisors");
+
+    assertThat(choice.takeTarget()).isNull();
+    assertThat(takeTalkgroup()).isEqualTo("north");
+  }
+
+  @Test
   void theTalkKeyUsesTheRespondersTalkgroupThroughAMergeUntilTheResponseEnds() throws IOException {
     String incidents =
         "{'incidents': [{'talkgroup': '%s', 'responders': [{'id': 1, 'staff_id': 's1', 'status': 'on_way', 'active': %s}]}]}";

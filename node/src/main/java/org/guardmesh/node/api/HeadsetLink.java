@@ -1,6 +1,7 @@
 package org.guardmesh.node.api;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -69,10 +70,14 @@ final class HeadsetLink {
   void forwardUpdate(Request request) throws ApiException {
     Map<String, ?> event =
         Json.createObject(
-            "event", "headset_update",
-            "talkgroup", request.getString("talkgroup"),
-            "private", request.getBoolean("private", false),
-            "answered_orders", request.getStrings("answered_orders"));
+            "event",
+            "headset_update",
+            "talkgroup",
+            request.getString("talkgroup", ""),
+            "private",
+            request.getBoolean("private", false),
+            "answered_orders",
+            request.has("answered_orders") ? request.getStrings("answered_orders") : List.of());
     if (headset != null) {
       headset.sendJson(event);
       headset.flush();

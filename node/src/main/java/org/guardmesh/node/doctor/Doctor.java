@@ -264,7 +264,7 @@ public final class Doctor {
   }
 
   /** The node creates a missing directory, so its nearest existing ancestor must be writable. */
-  private static Path findExistingAncestor(Path path) {
+  public static Path findExistingAncestor(Path path) {
     Path directory = path.toAbsolutePath();
     while (Files.notExists(directory)) {
       directory = Objects.requireNonNull(directory.getParent());

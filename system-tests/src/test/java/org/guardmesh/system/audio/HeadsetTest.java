@@ -101,7 +101,8 @@ class HeadsetTest {
     long pressedByMs = System.currentTimeMillis();
     headset.kill();
     headset.start();
-    nodes.startNode(1);
+    Thread.sleep(2_000);
+    ear.expectTone(SENT_HZ, () -> nodes.startNode(1));
 
     Waits.waitUntil("the press is saved", () -> countStoredPresses() == 0);
     Waits.waitUntil("command has the alert", () -> !readAlerts().isEmpty());
@@ -172,6 +173,19 @@ class HeadsetTest {
     headset.setKey(TALK_KEY, false);
     headset.setKey(TALK_KEY, true);
     Waits.waitUntil("the next press is on the zone", () -> !screen.getVoiceFrames().isEmpty());
+  }
+
+  @Test
+  void aSuspendedDeviceKeepsNoEmergencyPress() throws Throwable {
+    screen.call("set_suspended", "device", 1);
+    SocketClient guard = nodes.connect(1);
+    Waits.waitUntil(
+        "it is suspended", () -> guard.call("get_status").at("/result/suspended").asBoolean());
+    ear.expectTone(BUSY_HZ, () -> headset.setKey(TALK_KEY, true));
+    Thread.sleep(1_000);
+
+    ear.expectTone(BUSY_HZ, headset::pressEmergencyKey);
+    assertThat(countStoredPresses()).isZero();
   }
 
   @Test

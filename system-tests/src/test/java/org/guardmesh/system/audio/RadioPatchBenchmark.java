@@ -138,7 +138,7 @@ class RadioPatchBenchmark implements NodeConnection.Listener {
         "the guard has %d of %d frames; the gateway took %.0f%% of a core%n",
         guard.getVoiceFrames().size(),
         sendTimesUs.size() * radios.size(),
-        100.0 * cpuTime.toNanos() / (1_000 * sendTimesUs.size() * VoiceEncoder.FRAME_US));
+        100.0 * cpuTime.toNanos() / (1e3 * sendTimesUs.size() * VoiceEncoder.FRAME_US));
   }
 
   private void measureToRadios(LocalNodes nodes) throws Exception {

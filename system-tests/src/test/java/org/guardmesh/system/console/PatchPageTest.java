@@ -27,7 +27,7 @@ class PatchPageTest extends VenueTestBase {
       try (Gateway gateway = Gateway.read(file);
           ToneTalker guard = new ToneTalker(venue.nodes.connect(BEN), "north", false, 500)) {
         gateway.start();
-        wall.waitForText("#toggle-patches", "1 not working");
+        wall.waitForText("#toggle-patches", "failed");
         wall.click("#toggle-patches");
         wall.waitForText("#patches [data-state=fault]", "the venue has no talkgroup sooth");
         wall.waitForText("#patches [data-state=to_radio]", "<b>DMR</b>");

@@ -50,7 +50,7 @@ export function createPatchPanel({ connection }) {
     const onCount = patches.filter(({ state }) => state !== "off").length;
     const faultCount = patches.filter(({ state }) => FAULT_STATES.includes(state)).length;
     const summary =
-      faultCount > 0 ? `${faultCount} not working` : `${onCount} of ${patches.length} on`;
+      faultCount > 0 ? `${faultCount}\u00a0failed` : `${onCount} of ${patches.length} on`;
     setNotice("toggle-patches", patches.length > 0 ? `Patches: ${summary}` : "");
     setState(getElement("toggle-patches"), faultCount > 0 ? "fault" : "ok");
   };
