@@ -40,6 +40,13 @@ public record FieldParameters(
   /** With the fading's own margin, this leaves about 1 frame in 10,000 above a range's power. */
   private static final double RANGE_MARGIN_SIGMAS = 3.5;
 
+  public FieldParameters {
+    if (!(shadowSigmaDb >= 0)) {
+      throw new IllegalArgumentException(
+          "shadowSigmaDb must be at least 0, but is " + shadowSigmaDb);
+    }
+  }
+
   /** Returns the received power over an open path, without shadowing and fading. */
   public double computeMeanPowerDbm(double distanceM) {
     return txPowerDbm - LOSS_AT_1_M_DB - 10 * exponent * StrictMath.log10(Math.max(distanceM, 1));

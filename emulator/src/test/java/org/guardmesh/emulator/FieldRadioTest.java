@@ -1,6 +1,7 @@
 package org.guardmesh.emulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
 import static org.guardmesh.emulator.TestVenues.createGuard;
 import static org.guardmesh.emulator.TestVenues.createGuardLine;
@@ -29,6 +30,14 @@ class FieldRadioTest {
     harness.send(0, LinkType.RADIO, 1, 100);
     harness.advanceBy(1000);
     assertThat(harness.network.getTransmitUs(0)).isEqualTo(expectedUs + 80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-0.1, Double.NaN})
+  void invalidShadowSigmaIsRejected(double sigmaDb) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new FieldParameters(13.606, 3.5, 20, 13, sigmaDb, 2, 0, 24, 9, true))
+        .withMessage("shadowSigmaDb must be at least 0, but is " + sigmaDb);
   }
 
   @Test
