@@ -1,48 +1,41 @@
-# A feed of over 5 Mbps loses the end of each keyframe interval, and nobody is told
-
-**Status:** traced, not fixed. Two versions of a fix are built, and not merged.
+# A feed of over 5 Mbps lost the end of each keyframe interval, and nobody was told
 
 **Symptom.** With an 8 Mbps camera one idle radio hop from a screen, the viewer got 279 of 600 pictures and no refusal, while the export had all (wall-clock, 4f563c45).
 
-**Cause.** After each burst, `ForwardingEngine` leaves twice its duration to the next two hops, and four times after a burst of a large keyframe. It does so also when no hop follows. One stream therefore gets at most a third
-of the channel, and its queue grows until the next keyframe supersedes it. `media_dropped_expired` counts those chunks: none had reached its deadline. The channel is only a third busy, so no flow is terminated,
-and the viewer's freezes are shorter than the delay of a refusal.
+**Cause.** After each burst, `ForwardingEngine` left twice its duration to the next two hops, also when no hop followed. One stream therefore got at most a third
+of the channel, and its queue grew until the next keyframe superseded it. The channel was only a third busy, so no flow was terminated, and the viewer's freezes were shorter than the delay of a refusal.
 
-The table has the frames that reach a screen over one clean hop, of 600 (simulated on `TestNetwork`, which has no contention; a keyframe of four times the size each second).
+**Fix.** `BaseRateMeter` detects a base layer of over about 2.5 Mbps. Such a stream is sent without pauses, so it either fits or becomes an overload that the meters see. If one of its base chunks still expires
+unsent, the feed is refused with `no_airtime`, and `media_bit_rate_too_high` counts that. Slower feeds are unaffected. **Test:** `HighBitRateTest`.
 
-| Mbps | 2 to 5 | 6 | 8 | 12 |
-|---|---|---|---|---|
-| As built | 600 | 457 | 302 | 161 |
-| Without the pause | 600 | 600 | 600 | 600 |
+## Two versions that failed
 
-## The first version
+| Version | Pictures of 600 at 8 Mbps, on two node processes (wall-clock) |
+|---|---|
+| A source leaves no pause if its burst serves only command, and its first candidate is command | 488 and 577, on two shared cores. It helps only a camera beside command that no guard watches. |
+| The same with 0.3 of a pause, and a refusal when a chunk expires and bursts and pauses exceed 70% of the time | 416, on the same cores. The guess was that the claims lacked room. |
+| Before the fix, on four idle cores | 399 and 405 |
+| The fix, on those cores | 600 and 600 |
 
-[The patch](high-bit-rate.patch) applies to 3e0e8dc1. A source leaves no pause after a burst that serves only command, if its first candidate is command itself.
+The earlier versions were never measured on idle cores, so their loss may have been the host's. Both changed the pacing of every feed beside command. Their patches are in this directory at fb53f2fd.
 
-| Pictures at the viewer, of 600, at 8 Mbps | As built | With the patch |
-|---|---|---|
-| Simulated, as above | 302 | 600 |
-| Two node processes on two shared cores (wall-clock) | 279 (4f563c45), 255 | 488, 577 |
-| `media_claim_timeouts` in those runs | 316, 496 | 1,112, 1,368 |
+## The threshold
 
-It changes the transport and has no paired night scores. The extra claim timeouts are not explained. It also helps only a camera beside command that no guard watches: over more hops the pause is needed.
-There, a feed whose base chunks keep being superseded at their source should be refused with `no_airtime`.
+Simulated on the ideal profile: a chain with lossy hops of 20 m, a camera with one layer, and a talker for half of the time. Each cell has the frames shown of 600, in one run. An asterisk means that the viewer was told `no_airtime`.
 
-## The second version
+| Mbps | Hops | Before | From 4.5 Mbps | From 2.5 Mbps (chosen) |
+|--:|--:|--:|--:|--:|
+| 3 | 2 | 586 | | 600 |
+| 3 | 4 | 334 | | 264\* |
+| 4 | 2 | 391 | 391 | 429\* |
+| 4 | 4 | 212 | 212 | 91\* |
+| 5 | 2 | 249 | 250\* | |
+| 5 | 4 | 130 | 60\* | |
+| 8 | 1 | | 599 | |
+| 8 | 2 | | 55\* | |
+| 14 | 1 | | 113\* | |
 
-[high-bit-rate-refusal.patch](high-bit-rate-refusal.patch) applies to a8ac888f, and adds `HighBitRateTest`. It is not merged either: it has no paired night scores, and real nodes still lose pictures.
+I first chose 4.5 Mbps, from the capacity of a clean hop. Retries made the same silent loss start at 3 Mbps.
 
-1. A source pauses for only 0.3 of a burst that serves only command, if its first candidate is command itself.
-   The guess was that the claims lacked room, but the short pause did not help: 416 of 600 pictures and 903 claim timeouts (wall-clock, one run on two cores, during the nodes' warm-up). The simulation does not show that loss.
-2. Over more hops, a feed is refused with `no_airtime` when a base chunk expires unsent, and the nominal time of its bursts and pauses exceeds 70% of the elapsed time.
-   Nominal time keeps a jam from triggering this, and the expiry keeps a feed that works from being refused.
-   With no expiry and a limit of 100%, 6 Mbps over two hops lost a third of the frames for over 6 s without a refusal.
-
-| Hops | Mbps | Frames of 180 (simulated as above) | Refused |
-|--:|--:|--:|---|
-| 1 | 8 | 180 | No |
-| 1 | 14 | 103 | Yes |
-| 2 | 4 | 180 | No |
-| 2 | 5, 6 | 99, 84 | Yes |
-
-A refused camera is tried again like any stopped feed, so its viewers alternate between the refusal and a few seconds of broken video.
+A refused camera is tried again like any stopped feed, so its viewers alternate between the refusal and a few seconds of video, and often get fewer frames than before.
+Paired night scores, of this change together with another, are in [location](../../design/location.md#what-it-costs).

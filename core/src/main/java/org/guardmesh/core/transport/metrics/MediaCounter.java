@@ -64,6 +64,8 @@ public enum MediaCounter implements Counter {
   MEDIA_KEYFRAMES_PUBLISHED,
   /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */
   MEDIA_DROPPED_EXPIRED,
+  /** Those of them that stopped a feed of over about 2.5 Mbps. Lower the camera's bit rate. */
+  MEDIA_BIT_RATE_TOO_HIGH,
   /** Enhancement not sent for lack of airtime, and video for lack of uplink capacity. */
   MEDIA_DROPPED_SHED,
   /** Command-bound chunks for which no next hop remained. */

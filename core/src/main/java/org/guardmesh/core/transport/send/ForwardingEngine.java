@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * that have no grant or have become useless.
  *
  * <p>After a radio burst, a stream leaves room for the next two hops to forward it: they are hidden
- * from this node, and would collide with its next burst at the node in between.
+ * from this node, and would collide with its next burst at the node in between. A stream whose bit
+ * rate has no time for that is sent without pauses, and refused if it still falls behind.
  */
 public final class ForwardingEngine {
   /** An enhancement chunk that waits longer at one hop is overtaken by the next base frame. */
@@ -58,6 +60,7 @@ public final class ForwardingEngine {
     private final Grant grant;
     private final BurstEncoder encoder;
     private final CustodySource custodySource;
+    private final BaseRateMeter baseRate = new BaseRateMeter();
     private long pacedUntilUs;
     private long sentUs = Timer.DISTANT_PAST_US;
 
@@ -111,6 +114,9 @@ public final class ForwardingEngine {
     /** Queues {@code count} symbols for {@code policy}, and returns when they can start. */
     public long submit(NextHopPolicy policy, Chunk chunk, Egress egress, int count, long readyUs) {
       Burst burst = enqueue(this, chunk, egress, count, readyUs);
+      if (burst.policies.isEmpty() && burst.isFirstBaseOnRadio()) {
+        baseRate.addChunk(chunk.getHeader(), context.getNowUs());
+      }
       burst.policies.add(policy);
       return getStartUs(burst, context.getNowUs());
     }
@@ -146,6 +152,10 @@ public final class ForwardingEngine {
       this.queue = queue;
       this.chunk = chunk;
       this.egress = egress;
+    }
+
+    boolean isFirstBaseOnRadio() {
+      return egress.medium() == Medium.RADIO && chunk.getLayer() == 0 && !chunk.wasSentOnRadio();
     }
 
     boolean precedes(Burst other) {
@@ -308,6 +318,7 @@ public final class ForwardingEngine {
     if (burst.queue.store.isObsolete(chunk, nowUs)
         || (chunk.getLayer() > 0 && nowUs - burst.readyUs > ENHANCEMENT_DELAY_LIMIT_US)) {
       counters.increment(MediaCounter.MEDIA_DROPPED_EXPIRED);
+      refuseIfRateTooHigh(burst, nowUs);
       return true;
     }
 
@@ -324,6 +335,16 @@ public final class ForwardingEngine {
       burst.queue.grant.checkDelay(chunk, burst.readyUs, nowUs);
     }
     return burst.policies.isEmpty() && !burst.isRepair;
+  }
+
+  /** Such a loss needs no busy channel, so the overload detector can miss it. */
+  private void refuseIfRateTooHigh(Burst expired, long nowUs) {
+    if (expired.isFirstBaseOnRadio()
+        && expired.policies.stream().anyMatch(each -> each.isPending(expired.chunk, expired.egress))
+        && expired.queue.baseRate.isExceeded(nowUs)) {
+      counters.increment(MediaCounter.MEDIA_BIT_RATE_TOO_HIGH);
+      expired.queue.grant.reportLimit(FlowRank.REFUSED_LEVEL, true, nowUs);
+    }
   }
 
   private long getStartUs(Burst burst, long nowUs) {
@@ -356,7 +377,9 @@ public final class ForwardingEngine {
     queue.sentUs = nowUs;
     if (isRadio) {
       chunk.markSentOnRadio(endUs);
-      queue.holdUntil(endUs + Math.min(MAX_PACING_US, (long) (HIDDEN_HOP_COUNT * durationUs)));
+      if (!queue.baseRate.isExceeded(nowUs)) {
+        queue.holdUntil(endUs + Math.min(MAX_PACING_US, (long) (HIDDEN_HOP_COUNT * durationUs)));
+      }
     } else if (burst.egress.medium() == Medium.LAN) {
       chunk.markOnLan();
     }
