@@ -36,6 +36,9 @@ public final class LocationService {
   /** The estimate trails a walking guard by this time, because the ranges are averages. */
   private static final double LAG_S = 1.5;
 
+  /** Above this, collisions move an estimate that has no signal strength. */
+  private static final double MAX_STEADY_UTILIZATION = 0.75;
+
   private final NodeContext context;
   private final LinkLayer link;
   private final NeighborRanges ranges;
@@ -53,6 +56,7 @@ public final class LocationService {
   private long fixUs;
 
   private Velocity velocity = Velocity.ZERO;
+  private boolean isEstimateSteady = true;
 
   public LocationService(NodeContext context, LinkLayer link) {
     this.context = context;
@@ -93,6 +97,11 @@ public final class LocationService {
   /** Returns the velocity that belongs to the present estimate. */
   public Velocity getVelocity() {
     return velocity;
+  }
+
+  /** Returns whether a change of the estimate means that this device has moved. */
+  public boolean isEstimateSteady() {
+    return isEstimateSteady;
   }
 
   /** Returns {@code draft} with a new estimate, if it is an emergency without a client's fix. */
@@ -141,7 +150,9 @@ public final class LocationService {
     if (locator == null || !locator.getPost().equals(self.post())) {
       locator = new Locator(self.post());
     }
-    Position point = locator.update(neighbors, utilization) ? locator.findPosition() : null;
+    locator.update(neighbors, utilization);
+    isEstimateSteady = utilization <= MAX_STEADY_UTILIZATION || Locator.hasSignal(neighbors);
+    Position point = locator.findPosition();
     velocity = point == null ? Velocity.ZERO : velocityEstimator.addSample(nowUs / 1e6, point);
     if (point != null && self.role() == Role.GUARD) {
       estimate = createEstimate(point, locator.getRadiusM());

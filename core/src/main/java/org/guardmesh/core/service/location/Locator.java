@@ -41,8 +41,8 @@ final class Locator {
 
   private static final int MAX_ESTIMATE_COUNT = 5;
 
-  /** The distant anchors outvote a group of false ones in a crowd. */
-  private static final int MAX_ANCHOR_COUNT = 100;
+  /** Without signal strength, other estimates only add their bias to this many anchors. */
+  private static final int MIN_UNAIDED_ANCHOR_COUNT = 4;
 
   /** The logarithm of a typical range, to which the scale applies unchanged. */
   private static final double TYPICAL_LOG_RANGE = 2.7;
@@ -66,8 +66,12 @@ final class Locator {
   private static final double ANCHOR_VARIANCE_SHARE = 0.25;
   private static final double RADIUS_PER_UTILIZATION = 0.2;
 
-  /** Above this, lost beacons are collisions, and say nothing about distance. */
-  private static final double MAX_LOSS_UTILIZATION = 0.75;
+  // On a busy channel, collisions from one side skew the losses for seconds. The previous
+  // estimate's
+  // weight therefore rises to this maximum, over this span of utilization.
+  private static final double MAX_RETENTION = 0.8;
+  private static final double MIN_RETENTION_UTILIZATION = 0.4;
+  private static final double RETENTION_UTILIZATION_SPAN = 0.4;
 
   private static final int MIN_CALIBRATION_COUNT = 4;
 
@@ -76,32 +80,39 @@ final class Locator {
 
   private static final double MAX_CALIBRATION_RADIUS_M = 10;
   private static final double MAX_CALIBRATION_RESIDUAL = 0.9;
-  private static final double MIN_CALIBRATION_GAIN = 0.05;
+
+  /** The mean residual at which estimates drift neither into nor out of a venue. */
+  private static final double CALIBRATION_BIAS = 0.07;
+
   private static final double MAX_LOG_SCALE = 1;
 
   /**
    * What depends on the radio's measurements.
    *
+   * @param maxAnchorCount the distant anchors outvote a group of false ones in a crowd
    * @param maxPostCost the limit of an anchor's mean {@link Solution#postCost}
    * @param minRadiusM the error that no number of neighbors removes, in the nominal venue
    * @param crowdFactor the radius's relative increase if no voter is an anchor
-   * @param calibrationBias the mean residual at which estimates drift neither into nor out of a
-   *     venue
+   * @param minCalibrationGain the weight of one update in the scale, once that has converged
    * @param scaleSlope the scale's relative increase for each unit of a range's logarithm, because
    *     another path-loss exponent changes long ranges most
    */
   private record Mode(
       int minNeighborCount,
+      int maxAnchorCount,
       double maxPostCost,
       double minRadiusM,
       double crowdFactor,
-      double calibrationBias,
+      double minCalibrationGain,
       double scaleSlope) {}
 
-  private static final Mode WITH_SIGNAL = new Mode(1, 3.5, 2.2, 0.2, 0.07, 0.4);
+  private static final Mode WITH_SIGNAL = new Mode(1, 100, 3.5, 2.2, 0.2, 0.05, 0.4);
 
-  /** Only the distant neighbors lose beacons, so a few neighbors say little. */
-  private static final Mode WITHOUT_SIGNAL = new Mode(6, 4, 7, 0.8, 0.11, 0);
+  /**
+   * Only the distant neighbors lose beacons, so a few neighbors say little, and the nearest 100
+   * would be those whose beacons were lucky.
+   */
+  private static final Mode WITHOUT_SIGNAL = new Mode(6, Integer.MAX_VALUE, 5, 3.2, 0.8, 0.2, 0);
 
   private final Position post;
   private @Nullable Position position;
@@ -137,16 +148,13 @@ final class Locator {
     return position == null ? null : new LocationAdvert(depth, position, (int) Math.round(radiusM));
   }
 
-  /**
-   * Updates the estimate from {@code neighbors}, which are in ascending order of range.
-   *
-   * @return false if the channel is too busy to measure, and nothing has changed
-   */
-  boolean update(List<RangeEstimator> neighbors, double utilization) {
-    Mode mode = !neighbors.isEmpty() && neighbors.get(0).hasSignal() ? WITH_SIGNAL : WITHOUT_SIGNAL;
-    if (mode.equals(WITHOUT_SIGNAL) && utilization > MAX_LOSS_UTILIZATION) {
-      return false;
-    }
+  static boolean hasSignal(List<RangeEstimator> neighbors) {
+    return !neighbors.isEmpty() && neighbors.get(0).hasSignal();
+  }
+
+  /** Updates the estimate from {@code neighbors}, which are in ascending order of range. */
+  void update(List<RangeEstimator> neighbors, double utilization) {
+    Mode mode = hasSignal(neighbors) ? WITH_SIGNAL : WITHOUT_SIGNAL;
     List<RangeEstimator> voters = selectVoters(neighbors);
     boolean isPostConfirmed = isPostConfirmedBy(voters);
     List<Reference> anchors = new ArrayList<>();
@@ -154,9 +162,10 @@ final class Locator {
     if (references.isEmpty() || neighbors.size() < mode.minNeighborCount()) {
       clearPosition();
       depth = isPostConfirmed ? 0 : LocationAdvert.NO_ANCHOR;
-      return true;
+      return;
     }
-    Solution solution = solveBestLevel(references, anchors.size());
+    Position previous = position;
+    Solution solution = solveBestLevel(references, anchors.size(), mode, utilization);
     position = solution.position();
     radiusM = computeRadiusM(solution, mode, voters, utilization);
     double postCost = Math.min(MAX_POST_COST_FACTOR * mode.maxPostCost(), solution.postCost());
@@ -170,17 +179,28 @@ final class Locator {
         supportedDepth < LocationAdvert.NO_ANCHOR || anchors.size() < MIN_VOTE_COUNT;
     depth = isPostConfirmed && isUncontradicted ? 0 : supportedDepth;
     if (isPostConfirmed && position.level() == post.level()) {
-      calibrate(anchors, post, mode);
+      calibrate(anchors, post, mode, utilization);
     } else if (calibrationCount < MAX_UNCONFIRMED_CALIBRATION_COUNT
         && radiusM < MAX_CALIBRATION_RADIUS_M) {
-      calibrate(anchors, position, mode);
+      calibrate(anchors, position, mode, utilization);
     }
     if (radiusM > MAX_RADIUS_M) {
       clearPosition();
-    } else if (mode.equals(WITHOUT_SIGNAL) && depth == LocationAdvert.NO_ANCHOR) {
-      position = CrowdPrior.applyPrior(position, neighbors);
+    } else if (mode.equals(WITHOUT_SIGNAL)) {
+      if (depth == LocationAdvert.NO_ANCHOR) {
+        position = CrowdPrior.applyPrior(position, neighbors);
+      }
+      position = previous == null ? position : smoothPosition(position, previous, utilization);
     }
-    return true;
+  }
+
+  private static Position smoothPosition(Position next, Position previous, double utilization) {
+    double share = (utilization - MIN_RETENTION_UTILIZATION) / RETENTION_UTILIZATION_SPAN;
+    double retention = MAX_RETENTION * Math.max(0, Math.min(1, share));
+    return new Position(
+        next.xM() + retention * (previous.xM() - next.xM()),
+        next.yM() + retention * (previous.yM() - next.yM()),
+        next.level());
   }
 
   private void clearPosition() {
@@ -221,7 +241,7 @@ final class Locator {
     return Math.sqrt(dxM * dxM + dyM * dyM);
   }
 
-  /** Fills {@code anchors}, and returns them followed by the nearest other neighbors. */
+  /** Fills {@code anchors}, and returns them followed by the nearest useful estimates. */
   private List<Reference> selectReferences(
       List<RangeEstimator> neighbors, Mode mode, List<Reference> anchors) {
     List<Reference> estimates = new ArrayList<>();
@@ -231,7 +251,7 @@ final class Locator {
         continue;
       }
       if (advert.isAnchor() && advert.depth() <= depth) {
-        if (anchors.size() < MAX_ANCHOR_COUNT) {
+        if (anchors.size() < mode.maxAnchorCount()) {
           anchors.add(createReference(neighbor, advert, mode));
         }
       } else if (estimates.size() < MAX_ESTIMATE_COUNT
@@ -239,6 +259,9 @@ final class Locator {
           && neighbor.getSilenceS() < MAX_VOTER_SILENCE_S) {
         estimates.add(createReference(neighbor, advert, mode));
       }
+    }
+    if (mode.equals(WITHOUT_SIGNAL) && anchors.size() >= MIN_UNAIDED_ANCHOR_COUNT) {
+      return anchors;
     }
     estimates.addAll(0, anchors);
     return estimates;
@@ -251,10 +274,12 @@ final class Locator {
         advert.radiusM(),
         advert.depth(),
         logRange + logScale * (1 + mode.scaleSlope() * (logRange - TYPICAL_LOG_RANGE)),
-        neighbor.getVariance());
+        neighbor.getVariance(),
+        neighbor.getDelivery());
   }
 
-  private Solution solveBestLevel(List<Reference> references, int anchorCount) {
+  private Solution solveBestLevel(
+      List<Reference> references, int anchorCount, Mode mode, double utilization) {
     TreeSet<Integer> levels = new TreeSet<>();
     levels.add(post.level());
     for (int index = 0; index < Math.min(VOTER_COUNT, references.size()); index++) {
@@ -265,8 +290,11 @@ final class Locator {
     double bestScore = Double.NEGATIVE_INFINITY;
     for (int level : levels) {
       Solution solution =
-          new PositionSolver(references, anchorCount, level)
-              .solve(post, postAreaM2, position, radiusM);
+          mode.equals(WITH_SIGNAL)
+              ? new PositionSolver(references, anchorCount, level)
+                  .solve(post, postAreaM2, position, radiusM)
+              : new DeliverySolver(references, level, logScale, utilization)
+                  .solve(post, postAreaM2, position);
       double score = solution.logEvidence() - (level == post.level() ? 0 : OTHER_LEVEL_COST);
       if (score > bestScore) {
         best = solution;
@@ -322,22 +350,34 @@ final class Locator {
   }
 
   /** Learns the path loss of the venue and the error of this radio's readings, as one factor. */
-  private void calibrate(List<Reference> anchors, Position origin, Mode mode) {
+  private void calibrate(List<Reference> anchors, Position origin, Mode mode, double utilization) {
+    if (anchors.size() < MIN_CALIBRATION_COUNT) {
+      return;
+    }
+    if (mode.equals(WITHOUT_SIGNAL)) {
+      DeliverySolver solver = new DeliverySolver(anchors, origin.level(), logScale, utilization);
+      correctScale(solver.estimateScaleError(origin), 1, mode);
+      return;
+    }
     PositionSolver solver = new PositionSolver(anchors, anchors.size(), origin.level());
     double residualSum = 0;
     int count = 0;
     for (int index = 0; index < anchors.size(); index++) {
       double residual = solver.computeResidual(index, origin.xM(), origin.yM());
       if (Math.abs(residual) < MAX_CALIBRATION_RESIDUAL) {
-        residualSum += residual - mode.calibrationBias();
+        residualSum += residual - CALIBRATION_BIAS;
         count++;
       }
     }
     if (count >= MIN_CALIBRATION_COUNT) {
-      calibrationCount++;
-      logScale +=
-          Math.max(MIN_CALIBRATION_GAIN, 1.0 / (calibrationCount + 1)) * residualSum / count;
-      logScale = Math.max(-MAX_LOG_SCALE, Math.min(MAX_LOG_SCALE, logScale));
+      correctScale(residualSum, count, mode);
     }
+  }
+
+  private void correctScale(double errorSum, int errorCount, Mode mode) {
+    calibrationCount++;
+    logScale +=
+        Math.max(mode.minCalibrationGain(), 1.0 / (calibrationCount + 1)) * errorSum / errorCount;
+    logScale = Math.max(-MAX_LOG_SCALE, Math.min(MAX_LOG_SCALE, logScale));
   }
 }

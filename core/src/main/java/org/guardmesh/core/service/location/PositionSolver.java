@@ -14,11 +14,10 @@ final class PositionSolver {
   static final double SQUARED_RADIUS_PER_VARIANCE = 4.6;
 
   /** A floor attenuates by about 13 dB, as does this increase of the distance's logarithm. */
-  private static final double LOG_RANGE_PER_LEVEL = 0.85;
+  static final double LOG_RANGE_PER_LEVEL = 0.85;
 
-  private static final double LEVEL_HEIGHT_M = 4;
-  private static final double DEGREES_OF_FREEDOM = 4;
-  private static final double MAX_SQUARED_ERROR = 9;
+  static final double DEGREES_OF_FREEDOM = 4;
+  static final double MAX_SQUARED_ERROR = 9;
 
   /** The grid is a disc with this many steps from its center to its edge. */
   private static final int GRID_RADIUS = 4;
@@ -153,15 +152,13 @@ final class PositionSolver {
   }
 
   private void addReference(int index, Reference reference) {
-    int levelCount = Math.abs(reference.position().level() - level);
-    double heightM = LEVEL_HEIGHT_M * levelCount;
-    double positionVariance =
-        reference.radiusM() * reference.radiusM() / SQUARED_RADIUS_PER_VARIANCE;
+    int levelCount = reference.countLevelsFrom(level);
+    double positionVariance = reference.getPositionVariance();
     double rangeM = StrictMath.exp(reference.logRange() - LOG_RANGE_PER_LEVEL * levelCount);
     double squaredRange = rangeM * rangeM + positionVariance;
     xsM[index] = reference.position().xM();
     ysM[index] = reference.position().yM();
-    squaredOffsets[index] = 1 + heightM * heightM + positionVariance;
+    squaredOffsets[index] = reference.getSquaredOffset(level);
     logRanges[index] = FastLog.log(squaredRange) / 2;
     precisions[index] = 1 / (reference.variance() + positionVariance / squaredRange);
     minRangeM = Math.min(minRangeM, rangeM + reference.radiusM() / 2);

@@ -142,6 +142,11 @@ final class RangeEstimator {
     return signalWeight > 0;
   }
 
+  /** Returns the share of the recent beacons that arrived, without allowing for collisions. */
+  double getDelivery() {
+    return Math.min(MAX_DELIVERY, delivery);
+  }
+
   double getSilenceS() {
     return silenceS;
   }

@@ -79,7 +79,9 @@ final class PositionSelector {
   }
 
   private boolean hasChanged(ReportedPosition position, long nowUs) {
-    if (lastSent == null || position.radiusM() == 0) {
+    if (lastSent == null
+        || position.radiusM() == 0
+        || (position.isFromMesh() && !location.isEstimateSteady())) {
       return false;
     }
     ReportedPosition sent = lastSent.position().addAge((nowUs - lastSentUs) / 1000);

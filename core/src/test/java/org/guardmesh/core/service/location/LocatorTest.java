@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.guardmesh.core.platform.Position;
 import org.junit.jupiter.api.Test;
 
@@ -15,16 +16,18 @@ class LocatorTest {
   private final List<RangeEstimator> neighbors = new ArrayList<>();
 
   @Test
-  void shouldKeepItsEstimateWhileTheChannelIsSaturated() {
+  void shouldMoveItsEstimateSlowlyWhileTheChannelIsSaturated() {
     addRing(60, new Position(0, 0), true);
     locator.update(neighbors, 0.3);
-    Position estimate = locator.findPosition();
     neighbors.clear();
     addRing(60, new Position(60, 0), true);
 
-    assertThat(locator.update(neighbors, 0.95)).isFalse();
-
-    assertThat(locator.findPosition()).isNotNull().isEqualTo(estimate);
+    locator.update(neighbors, 0.95);
+    assertThat(getErrorM(new Position(0, 0))).isLessThan(15);
+    for (int index = 0; index < 20; index++) {
+      locator.update(neighbors, 0.95);
+    }
+    assertThat(getErrorM(new Position(60, 0))).isLessThan(2);
   }
 
   @Test
@@ -38,6 +41,10 @@ class LocatorTest {
 
     assertThat(CrowdPrior.applyPrior(estimate, neighbors).getDistanceM(new Position(5, 0)))
         .isLessThan(0.1);
+  }
+
+  private double getErrorM(Position expected) {
+    return Objects.requireNonNull(locator.findPosition()).getDistanceM(expected);
   }
 
   private void addRing(int count, Position center, boolean isAtPost) {
