@@ -100,5 +100,8 @@ I did not measure the second row's changes one by one. Together they cut the idl
 for handhelds in a shared style sheet, and the incident panel's `:has()` rules made each change of `hidden` recalculate styles. That time fell from 1.4 to 0.28 s for the 16 clicks. With four live feeds, clicks took 56 and 85 ms.
 Those clicks were bare input events. `captureCrush`, whose driver also runs scripts in the page and which starts clicking sooner, gave 66 and 128 ms, 84 and 173 ms, and 86 and 199 ms beside two simulations. Twelve feeds saturate the two cores, and no larger machine was measured.
 
+On two cores of a host with steady CPU time, f75ffcdb had medians of 26, 22 and 25 ms, and at worst 37, 29 and 48 ms. The earlier host also lost up to half of its CPU time to its hypervisor when I next used it.
+[Pausing the decoders](incidents-decoding-pause.patch) for 100 ms at each press (applies to 4a3d3ef0) gained nothing there: medians of 27 to 28 ms, and at worst 58, 54 and 40 ms. On the busy host it still had 203 ms. It is not merged.
+
 The blank tiles were a collapse. Every frame was converted to RGB, the queue grew past the deadline, the tiles said "delayed or lost", and the failover started other cameras and workers. A tile now skips
 pictures beyond its share, and a picture that is late because of the decoder says "this page is too slow", which causes no failover. Dropping further angles on a slow screen was the alternative. I rejected it on paper, because screens would then differ in what they show and hear.

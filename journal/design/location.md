@@ -110,13 +110,51 @@ A replay showed two causes. When the channel saturated, every beacon seemed to c
 
 An unseen night gave 11.4 m, and 20.2 m on the map. The cost is that an emergency on a saturated channel can carry an older position.
 
-## Open venues without signal strength are not solved
+## Open venues without signal strength, at first
 
 With an exponent of 3.0, standing guards had 18.5 m. Only 72% of the guards were anchors before anybody moved, because the scale had not converged. The crowd's mean adds about 1.6 m there for guards at their posts.
 **A faster calibration is the obvious fix, and I rejected it.** A gain of 4/(n+4) gave 97% anchors and took guards at their posts from 12.0 to 6.5 m, but the two musters above went from 14 to 24 and 32 m. A scale that is too small had been
 hiding a bias in crowds. A venue converges within minutes even at the slow gain, so **real musters may be worse than these nights, whose warm-up is seconds.** That bias is the next thing to find.
 
 Walking in a corridor 20 m wide stayed at 11.4 to 13.4 m under seven changes of the windows, the lag and the overlap's weight. Its estimates collapse to the center line.
+
+## Fitting the reach
+
+**The limit was the estimator, not the radio.** With 6 dB of shadowing and fading, an exponent of 3 and one anchor in 40 m², the Cramér-Rao bound of a single round of beacons is about 1.8 m on each axis, whatever the range (calculated).
+The estimator turned each delivery ratio into a distance, which pulls all of them towards the mean. It then kept the 100 "nearest" anchors, which are the lucky ones, and could not follow a reach that falls from 31 to 22 m under load.
+`DeliverySolver` instead predicts each anchor's ratio from the position and the reach, and fits both.
+
+I replayed the recorded tallies of six nights (seeds 0, 8 and 24, and the musters 1, 17 and 49).
+
+| Device's p90, replayed | Standing (0, 8, 24) | Walking | Musters |
+|---|---|---|---|
+| Before | 9.4, 4.4, 8.6 | 11.9, 7.7, 10.3 | 17.3, 8.5, 20.5 |
+| The fit, also on a saturated channel | 5.6, 4.0, 6.0 | 7.6, 6.3, 7.2 | 16.8, 11.1, 15.9 |
+| And a slower estimate on a busy channel (chosen) | 5.6, not run, 6.2 | 7.6, not run, 8.2 | 13.1, 11.7, 16.3 |
+| The same with five other estimates as references | 5.6, 4.0, 5.9 | 7.7, 6.2, 7.7 | 15.9, 14.1, 19.8 |
+
+What failed, on seeds 0 and 1: other estimates in place of `CrowdPrior` (a muster of 46 m); a prior at the centroid with a quarter of the reach (standing 10.1 m, because guards at an edge are pulled in); a window of 2 s (7.2 m).
+A crowd's remaining error is a common bias that lasts for seconds, probably from interference on one side.
+
+On 24 unseen nights (seeds 400 + 8k and 401 + 8k; f75ffcdb against the same with this change, before the rule of the next section):
+
+| p90 and coverage | Device, before | After | Map, before | After | Limit |
+|---|---|---|---|---|---|
+| Standing | 9.3, 98% | 6.0, 99% | 14.6, 98% | 7.9, 99% | 9 |
+| Walking | 11.1, 96% | 7.9, 96% | 24.1, 72% | **21.8**, 86% | 9 |
+| Muster | 13.1, 98% | 14.6, 96% | 22.2, 84% | **24.8**, 85% | 20 |
+| Running | 43, 79% | 37, 69% | 68, 51% | 66, 52% | |
+| Emergency; its greatest age | | | 10.4, 98%; 4.2 s | 10.5, 99%; 0.32 s | 1 s |
+
+**Musters got worse, and the map still misses.** Without delay or loss, a replayed map has 10.7 m for walking guards, where the simulated one had 16 m. Reporting a moving guard from 6 m gave 9.0 m in the replay,
+but 46% more urgent reports in a muster, so I left it. The rest is roll call's delay and loss under load, which I did not trace.
+
+## What it costs
+
+Paired nights (18 ordinary and 15 crisis, seeds from 100), together with [the bit-rate limit](../bugs/inputs/high-bit-rate.md): the ordinary scores were equal to within 1%.
+In crises, failed screens went from 14.7 to 11.8%, but the join p99 from 1,430 to 2,189 ms, and the evacuations' failed viewers from 20 to 37%. The intervals include or touch 0, and only four of those nights have no signal strength.
+The estimate used to stand still on a saturated channel, and now made urgent reports there, so those are suppressed. In the replay that removes 1 to 9% of a muster's urgent reports, and costs its map up to 1.3 m.
+With that rule, the two evacuations without signal strength had 41 and 25% failed viewers (on fb53f2fd with both changes). That is at least 19 points fewer in sum than without the rule. **Their unchanged baseline was not run singly, so a cost remains possible.**
 
 ## What still fails
 
