@@ -1,16 +1,56 @@
-# Two regression scenarios meet the alerts' deadline only by chance (open)
+# Two regression scenarios met the alerts' deadline only by chance
 
-All figures are simulated. Both scenarios restart many devices under a jam of 77 to 89%, without interface signals.
+All figures are simulated. Both scenarios restart many devices under a jam of 77 to 89%, without interface signals. They passed or failed after unrelated changes, and after a placebo,
+with a device that lacked an alert for 5.0 to 5.4 s. The **wait** of a run is the longest time for which a connected device lacked a saved alert, or a sender its receipts, as `AlertCheck` counts it.
+The variants ran on simulation seeds from 1, and ended soon after the catch-up. Those seeds guided the changes.
 
-- **Symptom:** `chaos-920579` on its own seed, and `chaos-7002090` on one of seeds 1 to 4, passed or failed after unrelated changes. A device lacked an alert for 5.0 to 5.4 s, against a deadline of 5 s.
-- **Method:** The same build was run with a suspension's duration changed by under 1%, as a placebo, under three rules for when a jam suspends media.
+## `chaos-920579`: too few frames for the bytes
 
-| Rule | `chaos-920579`, own seed: passed | `chaos-7002090`, seed 1: passed |
+23 devices restart with empty disks under three jams, and need 130 records of 147 bytes. On seed 4, from 15 to 18 s:
+
+| Measure | Value |
+|---|---|
+| Airtime of gossip, beacons and link state | About 70%, 16% and under 2% |
+| Bundles that an empty device receives | 23 a second, with under 7 records each |
+| Records in them that are new to it | A quarter |
+| Receivers of a bundle near the empty devices | 3 to 10, against 18 once the load falls |
+| The limit: 130 records at that rate, if all were new | 0.9 s |
+
+The receptions a second hardly depend on the offered load, so no schedule helped much. A frame has to carry more.
+
+| Variant | Runs | Mean wait, s | Worst |
+|---|--:|--:|--:|
+| Before | 6 | 4.46 | 5.34 |
+| Demand from each neighbor's latest filter | 9 | 4.19 | 4.76 |
+| The same, with turns in proportion to a bundle's demand (best of 14 settings) | 9 | 3.99 | 4.31 |
+| The same, and devices that lag send less | 9 | 5.0 to 6.2 | 6.53 |
+| Demand from the simulator's true state, as a bound on any choice of records | 6 | 3.39 | 3.82 |
+| **Records encoded as differences, and chosen in runs of one chain (kept)** | 12 | 3.41 | 4.31 |
+| Differences and runs, with demand from the latest filters | 12 | 3.27 | 3.83 |
+| All three (best of 9 settings) | 12 | 3.11 | 3.46 |
+
+A bundle now holds 12 of these records instead of 8, of whose 100 bytes 64 are the signature. The scenario's texts repeat, as those of buttons do. With unrelated texts, only a run's ID, hash and leading fields are saved.
+The last two rows are [a patch](deadline-margin-experiments.patch) on fb53f2fd, with its switches and traces. Their gain is about twice the noise, and fewer turns for a small demand would slow the repair of a single record.
+Random linear coding should come nearer to the limit. It was not built, since a record's merge or resolution must arrive before it.
+
+## `chaos-7002090`: budgets divided by a tenth of the crowd
+
+286 devices in one room boot together. Each hears about 10 frames a second, lists 20 neighbors, and learns the jam as its host's noise. It therefore takes over ten times its share of the beacon budget: the room offered 3,500 beacons a second, twice
+the free airtime. The collisions also made most links look weak, so each new link-state record was unicast to many members, with seven attempts each. Those took half of the airtime for seconds after the jam.
+
+| Variant, six runs each | Mean wait, s | Worst |
 |---|--:|--:|
-| A report or a burst acts at once only in a confirmed jam (the product) | 3 of 4 | 3 of 4 |
-| Any report acts at once, and a burst needs confirmation | 3 of 5 | 5 of 5 |
-| Both act at once in any jam | 3 of 3 | 3 of 3 |
+| Before | 3.23 | 3.91 |
+| Differences and runs | 3.46 | 4.32 |
+| And: no link-state unicasts if over two members seem to need them; control unicasts are charged for their expected attempts | 2.56 | 3.81 |
+| The first of these, and budgets divided by the true count, as a bound | 1.95 | 3.14 |
+| **The first, and budgets divided by `BootCrowdEstimator`'s count (kept)** | 2.31 | 3.25 |
+| The same, with that count also for the contention pacer | 2.91 | 4.07 |
 
-- **Conclusion:** The samples cannot separate the rules, and a placebo flips the result. `ChaosRegressionsTest` and `BootingCrowdTest` pass on the current build, but that build was chosen among several partly because it passes. They do not show a margin.
-- **Wrong guess:** that the confirmation of a jam caused the misses.
-- **Next:** In `chaos-920579`, the late device restarts with an empty disk as the jam begins, and must fetch the whole log. Link-state updates take 12% of the run's airtime, more than the alerts' bundles. The catch-up itself must become cheaper.
+Six runs separate only differences of about 1 s. The charge for attempts halved the unicasts in one trace, and the limit of two members removed them, so only the limit was kept.
+
+## Wrong guesses
+
+- That the confirmation of a jam, before media yields, caused the misses.
+- That link state delayed the catch-up in `chaos-920579`. It takes 12% of the whole run's airtime, but yields during the catch-up.
+- That sequence gaps show the unheard part of a booting crowd. A node that hears each device once sees no gap.

@@ -47,7 +47,11 @@ public final class Signed {
 
   /** Reads what {@link #encode} wrote, without verifying it. */
   public static Signed decode(WireReader reader) {
-    int signer = reader.readU16();
+    return decode(reader.readU16(), reader);
+  }
+
+  /** Reads the same after its {@code signer}. */
+  public static Signed decode(int signer, WireReader reader) {
     byte[] payload = reader.readBytes(reader.readVarint(reader.getRemaining()));
     return new Signed(signer, payload, reader.readBytes(SIGNATURE_BYTES));
   }

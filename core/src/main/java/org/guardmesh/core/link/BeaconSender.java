@@ -226,7 +226,8 @@ final class BeaconSender {
 
   /** Divides the budgets among the devices in range, and returns the beacon interval. */
   private long adaptToRadio(int neighborCount) {
-    double fraction = 1.0 / (neighborCount + 1);
+    int deviceCount = load.getBootCrowd().estimateCount(neighborCount, context.getNowUs());
+    double fraction = 1.0 / (deviceCount + 1);
     double freeShare = Math.max(0.02, 1 - load.getBusyShare() + load.getMeshShare());
     double targetShare = Math.min(TARGET_SHARE, MAX_FREE_AIRTIME_FRACTION * freeShare);
     budget.setRate(1e6 * MAX_SHARE * targetShare / TARGET_SHARE * fraction, context.getNowUs());

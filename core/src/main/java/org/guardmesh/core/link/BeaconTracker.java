@@ -54,6 +54,10 @@ final class BeaconTracker {
     intervalUs = Math.max(MIN_INTERVAL_US, beacon.intervalUs());
   }
 
+  boolean hasBeacon() {
+    return sequence >= 0;
+  }
+
   /** Returns whether {@code beacon} is neither the first nor an overtaken one. */
   boolean isSuccessor(Beacon beacon) {
     return countMissingBefore(beacon) >= 0;

@@ -49,6 +49,7 @@ public final class LoadMonitor {
   private final CollisionMeter collisions = new CollisionMeter();
   private final DispersionMeter dispersion = new DispersionMeter();
   private final DriverWindow driverWindow = new DriverWindow();
+  private final BootCrowdEstimator bootCrowd;
 
   /** Null while the radio reports its busy time. */
   private @Nullable ForeignLoadEstimator estimator;
@@ -76,6 +77,7 @@ public final class LoadMonitor {
   public LoadMonitor(Host host) {
     this.host = host;
     sampledUs = host.getTimeUs();
+    bootCrowd = new BootCrowdEstimator(sampledUs);
     sampledBusyUs = host.getRadioBusyUs();
   }
 
@@ -155,6 +157,10 @@ public final class LoadMonitor {
 
   DriverWindow getDriverWindow() {
     return driverWindow;
+  }
+
+  BootCrowdEstimator getBootCrowd() {
+    return bootCrowd;
   }
 
   /** Estimates how many devices share the channel with this node. */

@@ -304,6 +304,9 @@ public final class Neighbor {
   /** Records the beacon in the last datagram, and reports its load to {@code monitor}. */
   void onBeacon(Beacon beacon, LoadMonitor monitor, long nowUs) {
     boolean isSuccessor = medium == Medium.RADIO && beacons.isSuccessor(beacon);
+    if (medium == Medium.RADIO) {
+      monitor.getBootCrowd().onBeacon(beacon, !beacons.hasBeacon());
+    }
     float previousShare = load.getUnheardShare();
     load.onBeacon(beacon, isSuccessor, nowUs);
     beacons.onBeacon(beacon);

@@ -54,6 +54,9 @@ final class LinkStateService {
   /** A link that costs more often loses both broadcasts of a record. */
   private static final int MAX_RELIABLE_LINK_COST = 3 * Neighbor.UNIT_COST / 2;
 
+  /** More weak links are a sign of collisions, to which the retries of unicasts would add. */
+  private static final int MAX_WEAK_LINK_COUNT = 2;
+
   private static final long UPDATE_LIFETIME_US = 1_000_000;
   private static final long EXPIRY_INTERVAL_US = 10_000_000;
 
@@ -277,8 +280,10 @@ final class LinkStateService {
     }
     List<Neighbor> members = new ArrayList<>(link.getNeighbors(Medium.RADIO));
     members.removeIf(neighbor -> !statuses.isBackbone(neighbor));
-    for (Neighbor member : members) {
-      if (dependsOnWeakLink(member, members)) {
+    List<Neighbor> dependents = new ArrayList<>(members);
+    dependents.removeIf(member -> !dependsOnWeakLink(member, members));
+    if (dependents.size() <= MAX_WEAK_LINK_COUNT) {
+      for (Neighbor member : dependents) {
         link.unicast(
             member, TrafficClass.CONTROL, createUpdate(entries), nowUs + UPDATE_LIFETIME_US);
       }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ToIntFunction;
 import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.record.AlertRecord;
 import org.guardmesh.core.service.alert.record.Bundle;
@@ -39,17 +40,20 @@ public final class BundlePacker {
 
   /** Removes from the front of {@code queue} as many records as fit in one repair message. */
   public Bundle takeForRepair(Queue<AlertRecord> queue) {
-    return takeForBroadcast(queue, 0);
+    return takeBundle(queue, false, Bundle::getSize);
   }
 
-  /** Does the same, and leaves {@code reservedBytes} for another message if it can. */
+  /**
+   * Does the same by the records' compressed sizes, and leaves {@code reservedBytes} for another
+   * message if it can.
+   */
   public Bundle takeForBroadcast(Queue<AlertRecord> queue, int reservedBytes) {
-    return takeBundle(queue, false, reservedBytes);
+    return takeBundle(queue, false, bundle -> bundle.computeEncodedSize() + reservedBytes);
   }
 
   /** Removes from the front of {@code queue} as many of this boot's records as fit in one flood. */
   public Bundle takeForFlood(Queue<AlertRecord> queue) {
-    return takeBundle(queue, true, 0);
+    return takeBundle(queue, true, Bundle::getSize);
   }
 
   /** Returns whether the last bundle was a companion of a record that is still in the queue. */
@@ -81,9 +85,9 @@ public final class BundlePacker {
     }
   }
 
-  private Bundle takeBundle(Queue<AlertRecord> queue, boolean isFlood, int reservedBytes) {
+  private Bundle takeBundle(
+      Queue<AlertRecord> queue, boolean isFlood, ToIntFunction<Bundle> sizeFunction) {
     List<AlertRecord> records = new ArrayList<>();
-    int size = 0;
     if (isSplitting()
         && !queue.isEmpty()
         && containsRecord(splitBundles.getLast().records(), queue.element())) {
@@ -93,22 +97,22 @@ public final class BundlePacker {
     while (!queue.isEmpty()) {
       AlertRecord record = queue.element();
       List<AlertRecord> group = listWithCompanions(record, isFlood);
-      int groupSize = new Bundle(listAbsent(group, records)).getSize();
-      if (size + groupSize
-          > Bundle.MAX_BYTES - (records.isEmpty() ? 0 : PREAMBLE_BYTES + reservedBytes)) {
-        if (!records.isEmpty()) {
-          break;
-        }
+      if (records.isEmpty() && new Bundle(group).getSize() > Bundle.MAX_BYTES) {
         splitGroup(group, record);
         return takeSplitBundle(queue);
       }
-      queue.remove();
+      List<AlertRecord> extended = new ArrayList<>(records);
       for (AlertRecord member : listAbsent(group, records)) {
         // A receiver waits for earlier chains only if the merge directly precedes the first record.
-        records.removeIf(packed -> packed.isMergeOf(member) && containsRecord(group, packed));
+        extended.removeIf(packed -> packed.isMergeOf(member) && containsRecord(group, packed));
       }
-      records.addAll(listAbsent(group, records));
-      size += groupSize;
+      extended.addAll(listAbsent(group, extended));
+      if (!records.isEmpty()
+          && sizeFunction.applyAsInt(new Bundle(extended)) > Bundle.MAX_BYTES - PREAMBLE_BYTES) {
+        break;
+      }
+      queue.remove();
+      records = extended;
     }
     return new Bundle(records);
   }

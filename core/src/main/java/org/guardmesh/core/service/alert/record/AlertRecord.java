@@ -22,7 +22,7 @@ public final class AlertRecord {
   static final int HASH_BYTES = 16;
 
   /** Leaves room for the signature and the headers of any message that carries a record. */
-  private static final int MAX_PAYLOAD_BYTES = 1300;
+  static final int MAX_PAYLOAD_BYTES = 1300;
 
   private final Signed signed;
   private final RecordId id;
@@ -34,7 +34,7 @@ public final class AlertRecord {
   private final boolean isUrgent;
   private final @Nullable PhotoId photo;
 
-  private AlertRecord(Signed signed) {
+  AlertRecord(Signed signed) {
     byte[] payload = signed.getPayload();
     if (payload.length > MAX_PAYLOAD_BYTES) {
       throw new MalformedException("record has " + payload.length + " bytes");
@@ -191,6 +191,17 @@ public final class AlertRecord {
             previous.computeHash(),
             new WireReader(signed.getPayload(), previousHashOffset, HASH_BYTES)
                 .readBytes(HASH_BYTES));
+  }
+
+  /** Returns the payload of a next record in this chain that has the same body and no heads. */
+  byte[] predictSuccessorPayload() {
+    WireWriter writer = new WireWriter();
+    new RecordId(id.chain(), id.sequence() + 1).encodeWithoutSender(writer);
+    writer.writeBytes(computeHash());
+    writer.writeVarint(0);
+    byte[] payload = signed.getPayload();
+    writer.writeBytes(Arrays.copyOfRange(payload, bodyOffset, payload.length));
+    return writer.toByteArray();
   }
 
   /** Covers the signature too, so that a forwarder cannot replace one that is not checked. */

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.alert.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.crypto.Signed;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.core.wire.Message;
@@ -32,7 +33,11 @@ public record Bundle(List<AlertRecord> records, boolean needsResolution, boolean
   public static Bundle decode(WireReader reader) {
     List<AlertRecord> records = new ArrayList<>(1);
     while (reader.getRemaining() > 1) {
-      records.add(AlertRecord.decode(reader));
+      int sender = reader.readU16();
+      records.add(
+          sender == RecordDelta.MARKER && !records.isEmpty()
+              ? RecordDelta.decode(reader, records.get(records.size() - 1))
+              : new AlertRecord(Signed.decode(sender, reader)));
     }
     int flags = reader.getRemaining() == 0 ? 0 : reader.readU8();
     if (flags != 0 && records.size() != 1) {
@@ -41,7 +46,13 @@ public record Bundle(List<AlertRecord> records, boolean needsResolution, boolean
     return new Bundle(records, (flags & RESOLUTION_FLAG) != 0, (flags & MERGE_FLAG) != 0);
   }
 
-  /** Returns the encoded size in bytes. */
+  public int computeEncodedSize() {
+    WireWriter writer = new WireWriter();
+    encode(writer);
+    return writer.getSize();
+  }
+
+  /** Returns an upper bound on the encoded size in bytes, which counts every record whole. */
   public int getSize() {
     return records.stream().mapToInt(AlertRecord::getSize).sum()
         + (needsResolution || needsMerge ? 1 : 0);
@@ -54,7 +65,13 @@ public record Bundle(List<AlertRecord> records, boolean needsResolution, boolean
 
   @Override
   public void encode(WireWriter writer) {
-    records.forEach(record -> record.encode(writer));
+    for (int index = 0; index < records.size(); index++) {
+      if (index == 0) {
+        records.get(0).encode(writer);
+      } else {
+        writer.writeBytes(RecordDelta.encode(records.get(index), records.get(index - 1)));
+      }
+    }
     if (needsResolution || needsMerge) {
       writer.writeU8((needsResolution ? RESOLUTION_FLAG : 0) | (needsMerge ? MERGE_FLAG : 0));
     }

@@ -1,11 +1,13 @@
 package org.guardmesh.core.service.alert.repair;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
@@ -65,19 +67,27 @@ final class DemandTable {
   }
 
   /**
-   * Returns up to {@code count} records, roughly by weight and demand. The order is partly random,
-   * so that holders who cannot hear each other send different ones.
+   * Returns up to {@code count} records, roughly by weight and demand. The order of the chains is
+   * partly random, so that holders who cannot hear each other send different ones. A chain's
+   * records are adjacent and ascending, which makes a bundle of them a third smaller.
    */
   List<RecordId> selectRecords(int count, SplittableRandom random) {
-    demands
-        .values()
-        .forEach(
-            demand ->
-                demand.rank = -Math.sqrt(demand.count) * demand.weight * (1 + random.nextDouble()));
-    return demands.entrySet().stream()
-        .sorted(Comparator.comparingDouble(entry -> entry.getValue().rank))
-        .limit(count)
-        .map(Map.Entry::getKey)
+    Map<ChainId, Double> factors = new HashMap<>();
+    demands.forEach(
+        (id, demand) ->
+            demand.rank =
+                -Math.sqrt(demand.count)
+                    * demand.weight
+                    * factors.computeIfAbsent(id.chain(), unused -> 1 + random.nextDouble()));
+    Map<ChainId, List<RecordId>> idsByChain =
+        demands.entrySet().stream()
+            .sorted(Comparator.comparingDouble(entry -> entry.getValue().rank))
+            .limit(count)
+            .map(Map.Entry::getKey)
+            .collect(
+                Collectors.groupingBy(RecordId::chain, LinkedHashMap::new, Collectors.toList()));
+    return idsByChain.values().stream()
+        .flatMap(ids -> ids.stream().sorted(Comparator.comparingInt(RecordId::sequence)))
         .collect(Collectors.toList());
   }
 }

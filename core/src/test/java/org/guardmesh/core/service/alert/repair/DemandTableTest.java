@@ -42,7 +42,7 @@ final class DemandTableTest {
 
   @Test
   void variesTheOrderOfEqualRecords() {
-    IntStream.rangeClosed(1, 20).forEach(sequence -> table.add(createId(sequence), 1, 0));
+    IntStream.rangeClosed(1, 20).forEach(sender -> table.add(createId(sender), 1, 0));
 
     assertThat(table.selectRecords(5, random)).isNotEqualTo(table.selectRecords(5, random));
   }
@@ -59,13 +59,23 @@ final class DemandTableTest {
 
   @Test
   void boundsItsSizeAndStillCountsKnownRecords() {
-    IntStream.rangeClosed(1, 600).forEach(sequence -> table.add(createId(sequence), 1, 0));
+    IntStream.rangeClosed(1, 600).forEach(sender -> table.add(createId(sender), 1, 0));
     table.add(createId(7), 4, 0);
 
     assertThat(table.selectRecords(600, random)).hasSize(512).startsWith(createId(7));
   }
 
-  private static RecordId createId(int sequence) {
-    return new RecordId(new ChainId(1, 1), sequence);
+  @Test
+  void listsEachChainInSequenceOrder() {
+    RecordId successor = new RecordId(createId(1).chain(), 2);
+    table.add(createId(1), 1, 0);
+    table.add(createId(2), 4, 0);
+    table.add(successor, 16, 0);
+
+    assertThat(table.selectRecords(3, random)).containsExactly(createId(1), successor, createId(2));
+  }
+
+  private static RecordId createId(int sender) {
+    return new RecordId(new ChainId(sender, 1), 1);
   }
 }
