@@ -4,22 +4,31 @@ import java.util.ArrayList;
 import java.util.List;
 import org.guardmesh.core.crypto.Talkgroups;
 import org.guardmesh.core.platform.Role;
+import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.lab.scenario.Action;
 import org.guardmesh.lab.scenario.Device;
 import org.guardmesh.lab.scenario.DeviceIds;
 import org.guardmesh.lab.scenario.Disk;
+import org.jspecify.annotations.Nullable;
 
 /** A random crisis: many emergency presses, often with an evacuation or the loss of screens. */
 final class ChaosCrisis {
   private static final int MAX_PRESS_COUNT = 60;
+  private static final int MIN_PHOTO_BYTES = 1000;
   private static final double WALL_DURATION_S = 28;
 
   private final Sampler sampler;
+  private final @Nullable Integer photoBytes;
   private final List<Device> guards;
   private final List<Device> screens;
   private final List<Action> actions = new ArrayList<>();
 
-  ChaosCrisis(Sampler sampler, ChaosVenue venue) {
+  /** {@code photoSampler} is separate, so that the photo leaves the rest of a seed unchanged. */
+  ChaosCrisis(Sampler sampler, Sampler photoSampler, ChaosVenue venue) {
+    photoBytes =
+        photoSampler.drawBoolean(0.5)
+            ? photoSampler.drawInt(MIN_PHOTO_BYTES, FootageService.MAX_PHOTO_BYTES)
+            : null;
     this.sampler = sampler;
     guards = venue.getDevices(Role.GUARD);
     screens = venue.getDevices(Role.SCREEN);
@@ -86,7 +95,7 @@ final class ChaosCrisis {
       DeviceIds commander = DeviceIds.of(sampler.drawItem(screens).id());
       double atS = ChaosScenarios.drawTimeS(sampler);
       actions.add(new Action.Talk(atS, commander, Talkgroups.ALL, 6, true));
-      actions.add(new Action.Order(atS, commander, "Evacuate", Talkgroups.ALL, 1, 6, null));
+      actions.add(new Action.Order(atS, commander, "Evacuate", Talkgroups.ALL, 1, 6, photoBytes));
       actions.add(new Action.RollCall(Sampler.roundToThousandths(atS + 10), commander));
     }
     if (screens.size() > 1 && sampler.drawBoolean(0.4)) {

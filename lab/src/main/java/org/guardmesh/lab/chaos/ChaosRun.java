@@ -161,6 +161,8 @@ public record ChaosRun(long seed, List<String> failures, Map<String, Long> total
       return Optional.of("media: voice frames played");
     } else if (event instanceof HistoryEvent.VideoShow) {
       return Optional.of("media: video frames shown");
+    } else if (event instanceof HistoryEvent.PhotoShow) {
+      return Optional.of("media: photos shown");
     } else if (event instanceof HistoryEvent.AlertShow) {
       return Optional.of("alerts shown");
     } else if (event instanceof HistoryEvent.AlertSend) {

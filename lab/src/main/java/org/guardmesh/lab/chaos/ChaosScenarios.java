@@ -49,7 +49,8 @@ public final class ChaosScenarios {
     SplittableRandom random = Seeds.createRandom(seed, Seeds.Stream.CHAOS);
     ChaosVenue venue = ChaosVenue.generate(random.split(), profile);
     Sampler sampler = new Sampler(random.split());
-    List<Action> crisis = new ChaosCrisis(sampler, venue).generateActions();
+    List<Action> crisis =
+        new ChaosCrisis(sampler, new Sampler(random.split()), venue).generateActions();
     // Half of the faults follow one of these.
     List<Action> requests =
         crisis.stream()

@@ -13,6 +13,9 @@ final class ListeningLog {
 
   private static final double BEFORE_START_MS = -2 * SELECTION_ALLOWANCE_MS;
 
+  /** The speech of a deselected talkgroup can be in transit from the node for this long. */
+  private static final double DRAIN_MS = 400;
+
   private final Roster roster;
   private final RequestLog<String, Request> selections = new RequestLog<>();
 
@@ -40,6 +43,16 @@ final class ListeningLog {
 
   boolean isSelected(int device, String talkgroup) {
     return talkgroupsByDevice.getOrDefault(device, Set.of()).contains(talkgroup);
+  }
+
+  /**
+   * Returns whether {@code device} turned its enrolled {@code talkgroup} off, and it has drained.
+   */
+  boolean isTurnedOff(int device, String talkgroup, double timeMs) {
+    Request selection = selections.getLatest(device, talkgroup);
+    return selection != null
+        && timeMs > selection.endMs + DRAIN_MS
+        && roster.getMembers(talkgroup).contains(device);
   }
 
   /** Returns the members of {@code talkgroup}, and the devices that have ever selected it. */

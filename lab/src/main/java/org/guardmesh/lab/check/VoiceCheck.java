@@ -121,7 +121,22 @@ final class VoiceCheck {
           "device %d plays %s and is not a member",
           device,
           capture.talkgroup());
+    } else if (capture != null
+        && listening.isTurnedOff(device, capture.talkgroup(), timeMs)
+        && !isAllCall(source, capture)) {
+      findings.addViolation(
+          Promise.MEDIA_LEAK,
+          "device %d plays %s and has deselected it",
+          device,
+          capture.talkgroup());
     }
+  }
+
+  /** Command's all-call reaches every client, whatever it has selected. */
+  private boolean isAllCall(int talker, Capture capture) {
+    return roster.isScreen(talker)
+        && capture.talkgroup().equals(Talkgroups.ALL)
+        && isEmergencySpeech(talker, capture);
   }
 
   void onSelectedPlay(int device, int source, long frame, double timeMs) {

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.guardmesh.lab.history.HistoryEvent;
 import org.guardmesh.lab.scenario.Disk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The promises and metrics of speech at listeners whose selection changes. */
 class ListeningTest {
@@ -45,6 +47,18 @@ class ListeningTest {
     playFrames(3, 1000, 50, frame -> frame == 0);
 
     assertThat(history.listBrokenPromises()).contains(Promise.MEDIA_LEAK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, false", "600, true"})
+  void playOfAnEnrolledTalkgroupIsALeak400MsAfterItsDeselection(double offMs, boolean isLeak) {
+    history
+        .speak(1, 1000)
+        .add(
+            new HistoryEvent.Listen(offMs, 2, List.of()),
+            new HistoryEvent.VoicePlay(1010, 2, 1, 0));
+
+    assertThat(history.listBrokenPromises().contains(Promise.MEDIA_LEAK)).isEqualTo(isLeak);
   }
 
   @Test
