@@ -9,15 +9,22 @@ package org.guardmesh.core.link;
  * (Good-Turing). See journal/bugs/alerts/deadline-margin-in-a-jam.md.
  */
 final class BootCrowdEstimator {
-  private static final long DURATION_US = 5_000_000;
+  /** Before this uptime, most senders are new on any channel. */
+  private static final long START_US = 500_000;
+
+  private static final long END_US = 5_000_000;
+
+  /** An ordinary boot stays below this share, and its channel has room for the excess. */
+  private static final double MIN_UNHEARD_SHARE = 0.7;
+
   private static final double GAIN = 1.0 / 8;
   private static final double MAX_UNHEARD_SHARE = 0.9;
 
-  private final long endUs;
+  private final long bootUs;
   private double unheardShare;
 
   BootCrowdEstimator(long bootUs) {
-    endUs = bootUs + DURATION_US;
+    this.bootUs = bootUs;
   }
 
   /**
@@ -30,7 +37,8 @@ final class BootCrowdEstimator {
 
   /** Returns the number of devices in range, of which {@code heardCount} were heard. */
   int estimateCount(int heardCount, long nowUs) {
-    return nowUs < endUs
+    long uptimeUs = nowUs - bootUs;
+    return uptimeUs >= START_US && uptimeUs < END_US && unheardShare > MIN_UNHEARD_SHARE
         ? (int) (heardCount / (1 - Math.min(MAX_UNHEARD_SHARE, unheardShare)))
         : heardCount;
   }

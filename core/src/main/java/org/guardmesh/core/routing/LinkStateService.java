@@ -55,7 +55,7 @@ final class LinkStateService {
   private static final int MAX_RELIABLE_LINK_COST = 3 * Neighbor.UNIT_COST / 2;
 
   /** More weak links are a sign of collisions, to which the retries of unicasts would add. */
-  private static final int MAX_WEAK_LINK_COUNT = 2;
+  private static final int MAX_WEAK_LINK_COUNT = 8;
 
   private static final long UPDATE_LIFETIME_US = 1_000_000;
   private static final long EXPIRY_INTERVAL_US = 10_000_000;
