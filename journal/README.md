@@ -40,6 +40,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [shedding](design/shedding.md): Shedding under jamming.
 - [receiver-bottleneck](design/receiver-bottleneck.md): A bottleneck at the receiver.
 - [shared-cells](design/shared-cells.md): Feeds that share a weak cell.
+- [cell-offload](design/cell-offload.md): Feeds that the radio refuses take a choked cell.
 - [media-preemption](design/media-preemption.md): Media yields to overdue alerts.
 - [background-airtime](design/background-airtime.md): Background airtime.
 - [dense-collapse](design/dense-collapse.md): Congestion collapse in dense crowds.

@@ -21,6 +21,7 @@ public final class SourceAdmission {
   private final Flow tree = new Flow(FlowRank.NO_CUTOFF);
   private final Flow path = new Flow(FlowRank.NO_CUTOFF);
   private boolean isStoppedInJam;
+  private boolean isOffloaded;
 
   /** {@code pathHeadroom} supplies the least {@link RadioAirtime#getFeedHeadroom} on the path. */
   public SourceAdmission(NodeContext context, RadioAirtime airtime, DoubleSupplier pathHeadroom) {
@@ -75,6 +76,11 @@ public final class SourceAdmission {
     }
   }
 
+  /** Sets whether a cell carries the push to command, which then has less need of the radio. */
+  public void setOffloaded(boolean isOffloaded) {
+    this.isOffloaded = isOffloaded;
+  }
+
   /** Has the next {@link #request} decide anew. */
   public void release() {
     treeController.release(tree);
@@ -118,7 +124,8 @@ public final class SourceAdmission {
     return pathHeadroom.getAsDouble()
         + airtime.getMeter().getStartAllowance(rank, path.state.isShed())
         + feeds.countYieldingTo(rank) * CongestionMeter.FEED_LOAD
-        - getReservedLoad(rank, true);
+        - getReservedLoad(rank, true)
+        - (isOffloaded ? Thresholds.OFFLOAD_MARGIN : 0);
   }
 
   private double getReservedLoad(long rank, boolean isPath) {

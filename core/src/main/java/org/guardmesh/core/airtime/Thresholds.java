@@ -48,6 +48,9 @@ final class Thresholds {
   /** A flow that was stopped once may lack this much. Most overloads are a fault's keyframes. */
   static final double RETRY_TOLERANCE = 0.12;
 
+  /** A feed leaves a cell only for a path with this much more headroom than a start needs. */
+  static final double OFFLOAD_MARGIN = 0.15;
+
   /** A longer pause would expire video, so it counts as a stop. Any pause expires voice. */
   static final long MAX_PAUSE_US = 750_000;
 
@@ -70,6 +73,9 @@ final class Thresholds {
 
   /** A report reaches a talker in this time, and the talker has the backoff. */
   static final Timing VOICE_QUEUE = new Timing(400_000, 400_000, 400_000, 0);
+
+  /** A stop reaches a source through a choked cell, and shows at the relay, in this time. */
+  static final Timing CELL = new Timing(2_000_000, 4_000_000, 32_000_000, 0);
 
   private Thresholds() {}
 }

@@ -250,6 +250,11 @@ public final class Neighbor {
   }
 
   /** Returns by how much the datagram that arrived last was slower than the fastest recent one. */
+  public long getAccessDelayUs() {
+    return clock.getAccessDelayUs();
+  }
+
+  /** Returns the same, without a lasting rise of an uplink's own delay. */
   public long getQueueingDelayUs() {
     return uplinkDelay == null ? clock.getAccessDelayUs() : uplinkDelay.getQueueingDelayUs();
   }

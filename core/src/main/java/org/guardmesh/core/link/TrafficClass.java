@@ -24,7 +24,9 @@ public enum TrafficClass {
   PRIORITY_UPLOAD(AccessClass.BK),
   ENHANCEMENT_VIDEO(AccessClass.BK),
   /** Other footage, and photos. */
-  UPLOAD(AccessClass.BK);
+  UPLOAD(AccessClass.BK),
+  /** Base video on a choked uplink, whose rate the relay has admitted. No pacer holds it. */
+  OFFLOADED_VIDEO(AccessClass.BE);
 
   private final AccessClass accessClass;
 

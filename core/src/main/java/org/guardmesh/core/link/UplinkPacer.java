@@ -121,6 +121,9 @@ public final class UplinkPacer implements Pacer {
 
   @Override
   public long getWaitUs(TrafficClass trafficClass, long nowUs) {
+    if (trafficClass == TrafficClass.OFFLOADED_VIDEO) {
+      return 0;
+    }
     boolean isMedia =
         trafficClass == TrafficClass.VOICE
             || trafficClass == TrafficClass.VIDEO_SIGNAL
@@ -167,6 +170,9 @@ public final class UplinkPacer implements Pacer {
 
   @Override
   public void onSent(TrafficClass trafficClass, int datagramBytes, long nowUs) {
+    if (trafficClass == TrafficClass.OFFLOADED_VIDEO) {
+      return;
+    }
     total.onSent(trafficClass, datagramBytes, nowUs);
     totalBytes += datagramBytes;
     voiceSentUs = trafficClass == TrafficClass.VOICE ? nowUs : voiceSentUs;

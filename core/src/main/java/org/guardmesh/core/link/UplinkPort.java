@@ -47,17 +47,18 @@ public final class UplinkPort {
     table.addRemovalListener(bridges::remove);
   }
 
-  /** Sends {@code message} to an address at which no peer is known yet. */
-  public void sendFirstContact(long address, Message message) {
-    sender.sendUnqueued(Medium.UPLINK, address, message);
+  /** Sends {@code messages} to an address at which no peer is known yet. */
+  public void sendFirstContact(long address, Message... messages) {
+    sender.sendUnqueued(Medium.UPLINK, address, messages);
   }
 
-  /** Sends {@code message} with an echo, which verifies this node to {@code peer}. */
-  public void sendKeepalive(Neighbor peer, Message message) {
+  /** Sends {@code messages} with an echo, which verifies this node to {@code peer}. */
+  public void sendKeepalive(Neighbor peer, Message... messages) {
     long nowUs = context.getNowUs();
     long deadlineUs = nowUs + Echoes.MAX_QUEUE_US;
-    for (Message part :
-        List.of(Echoes.create(List.of(peer), false, Echoes.Precision.COARSE, nowUs), message)) {
+    List<Message> parts = new ArrayList<>(List.of(messages));
+    parts.add(0, Echoes.create(List.of(peer), false, Echoes.Precision.COARSE, nowUs));
+    for (Message part : parts) {
       scheduler.enqueue(
           Medium.UPLINK, peer, TrafficClass.SIGNAL, scheduler.encode(part), deadlineUs);
     }

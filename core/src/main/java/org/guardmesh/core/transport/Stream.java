@@ -72,6 +72,7 @@ public final class Stream {
   public boolean isRefused() {
     return (sites.isServedByPush(state) && !state.isSource())
         ? grant.getAnnouncedRefusal() != Announcement.Refusal.NONE
+            && !store.getArrivals().isReceiving(context.getNowUs())
         : grant.wasRefusedRecently(context.getNowUs()) || grant.isRefusedByReceiver();
   }
 
@@ -132,16 +133,10 @@ public final class Stream {
     unsubscribe();
   }
 
-  /** Adds a chunk at the source, and keeps it off the radio for {@code delayUs}. */
-  void append(
-      ChunkHeader header,
-      byte[] data,
-      boolean startsKeyframe,
-      boolean isCommandBound,
-      long delayUs) {
-    Chunk chunk = store.create(header, data, startsKeyframe, context.getNowUs());
+  /** Adds a chunk at the source, without sending it. */
+  Chunk addChunk(ChunkHeader header, byte[] data, boolean startsKeyframe) {
     grant.setBaseRank(header.baseRank());
-    dispatcher.onAppended(chunk, isCommandBound, delayUs);
+    return store.create(header, data, startsKeyframe, context.getNowUs());
   }
 
   /** Pushes base chunks from the source to command again, starting at {@code sequence}. */

@@ -1,5 +1,6 @@
 package org.guardmesh.core.transport;
 
+import java.util.List;
 import java.util.Objects;
 import org.guardmesh.core.airtime.FlowRank;
 import org.guardmesh.core.link.LinkLayer;
@@ -35,6 +36,7 @@ import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.offload.OffloadSender;
 import org.guardmesh.core.transport.repair.LanRepairer;
 import org.guardmesh.core.transport.repair.Repairer;
 import org.guardmesh.core.transport.repair.Responder;
@@ -71,6 +73,7 @@ final class StreamDispatcher {
   private final UpstreamTable upstreams = new UpstreamTable();
   private final OverlapDecoder overlaps;
   private final SourceClock clock = new SourceClock();
+  private final BurstEncoder encoder;
   private final ForwardingEngine.StreamQueue queue;
   private final AnypathForwarder.Flow anypath;
   private final CommandPolicy command;
@@ -95,7 +98,7 @@ final class StreamDispatcher {
     this.grant = grant;
     overlaps = new OverlapDecoder(store, chunk -> onComplete(chunk, context.getNowUs()));
     MediaProfile profile = state.getProfile();
-    BurstEncoder encoder =
+    encoder =
         new BurstEncoder(
             state,
             clock,
@@ -181,6 +184,29 @@ final class StreamDispatcher {
     command.resend(sequence, context.getNowUs());
   }
 
+  /** Passes a new base chunk at its source to {@code sender}. */
+  void offload(Chunk chunk, OffloadSender sender) {
+    sender.send(encoder.createHeader(chunk, Egress.LAN, null, context.getNowUs()), chunk.getData());
+  }
+
+  /** Pushes the offloaded base chunk {@code sequence}, which the cell has lost, over the mesh. */
+  void resendOffloaded(int sequence) {
+    Chunk chunk = store.findComplete(0, sequence);
+    if (chunk != null && chunk.findCustody() == null && !store.isSuperseded(sequence)) {
+      context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_CHUNKS_RESENT);
+      pushByCustody(chunk);
+    }
+  }
+
+  /** Adds all {@code symbols} of an offloaded chunk at a relay, and shares it on the LAN. */
+  void onOffloadedChunk(Neighbor sender, List<Symbol> symbols) {
+    symbols.forEach(symbol -> onSymbol(sender, symbol, null, true));
+    Chunk chunk = store.findComplete(0, symbols.get(0).getBurst().chunk().sequence());
+    if (chunk != null) {
+      queue.submit(command, chunk, Egress.LAN, symbols.size(), context.getNowUs());
+    }
+  }
+
   /** See {@link StreamWriter#pushWithheld}. */
   void pushWithheld(long captureUs) {
     long nowUs = context.getNowUs();
@@ -205,6 +231,11 @@ final class StreamDispatcher {
   }
 
   void onSymbol(Neighbor sender, Symbol symbol, @Nullable AnypathFrame frame) {
+    onSymbol(sender, symbol, frame, false);
+  }
+
+  private void onSymbol(
+      Neighbor sender, Symbol symbol, @Nullable AnypathFrame frame, boolean isOffloaded) {
     long nowUs = context.getNowUs();
     BurstHeader burst = symbol.getBurst();
     long maxAgeUs = state.getProfile().maxAgeUs();
@@ -279,7 +310,10 @@ final class StreamDispatcher {
       chunk.addWaitingSymbol(symbol);
       overlaps.onProgress(chunk);
     }
-    tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    if (!isOffloaded) {
+      // The cell is no branch of the tree, whose requests and repairs nothing would admit.
+      tree.onSymbol(sender, symbol, chunk, wasMissing, nowUs);
+    }
     if (burst.chunk().isKeyframe() && chunk.getHeader().isKeyframe()) {
       getKeyframes().onSymbol(sender, symbol, chunk, hasRaisedRank, nowUs);
     }

@@ -13,12 +13,14 @@ import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Flooder;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.routing.gradient.CommandPath;
+import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.keyframe.KeyframeForwarder;
 import org.guardmesh.core.transport.message.Advert;
 import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.LimitReport;
+import org.guardmesh.core.transport.offload.OffloadSender;
 
 /** The source's side of a stream: its announcements, its rank, its admission and its chunks. */
 public final class StreamWriter {
@@ -35,6 +37,7 @@ public final class StreamWriter {
   private final RadioAirtime airtime;
   private final CommandGradient gradient;
   private final SourceAdmission admission;
+  private final OffloadSender offload;
   private final Stream stream;
   private final PathLimit uplinkLimit = new PathLimit();
   private final int[] nextSequences = new int[FlowRank.MAX_LAYER + 1];
@@ -42,6 +45,11 @@ public final class StreamWriter {
   private FlowClass flowClass;
   private long start;
   private int version;
+  private boolean isOffloaded;
+  private boolean isRefusedToGuards;
+
+  /** Whether an offloaded chunk has also taken the mesh, to bound this clock at command. */
+  private boolean hasMeshChunk;
 
   StreamWriter(
       NodeContext context,
@@ -49,6 +57,7 @@ public final class StreamWriter {
       RadioAirtime airtime,
       CommandGradient gradient,
       SourceAdmission admission,
+      OffloadSender offload,
       Stream stream,
       FlowClass flowClass,
       long start) {
@@ -57,6 +66,7 @@ public final class StreamWriter {
     this.airtime = airtime;
     this.gradient = gradient;
     this.admission = admission;
+    this.offload = offload;
     this.stream = stream;
     this.flowClass = flowClass;
     this.start = start;
@@ -79,14 +89,44 @@ public final class StreamWriter {
     admission.release();
   }
 
-  /** Returns whether the stream has no airtime around its source, or on its path to command. */
+  /** Returns whether neither the radio nor a cell takes the stream to command. */
   public boolean isRefused() {
-    return getRefusal() != Announcement.Refusal.NONE;
+    return getRefusal() != Announcement.Refusal.NONE && !isOffloaded;
   }
 
-  /** Returns whether the stream has no airtime around its source, so that frames are discarded. */
+  /** Returns whether the stream has no way out of its source, so that frames are discarded. */
   public boolean isSuspended() {
+    return isTreeRefused() && !isOffloaded;
+  }
+
+  /** Returns whether the stream has no airtime around its source. */
+  public boolean isTreeRefused() {
     return getRefusal() == Announcement.Refusal.ALL;
+  }
+
+  /** Returns whether a choked cell takes the stream to command, because the radio refuses it. */
+  public boolean isOffloaded() {
+    return isOffloaded;
+  }
+
+  /**
+   * After {@link #reserve}, asks for a cell if the radio refuses a stream that {@code
+   * isCommandBound}.
+   *
+   * @param hasGuards whether guards ask for the stream or its previews
+   */
+  public void updateOffload(boolean isCommandBound, boolean hasGuards) {
+    isRefusedToGuards = isTreeRefused() && (isRefusedToGuards || hasGuards);
+    boolean isNeeded = isCommandBound && getRefusal() != Announcement.Refusal.NONE;
+    if (isNeeded) {
+      offload.request(getRank(), isRefusedToGuards);
+    }
+    isOffloaded = isNeeded && offload.isAdmitted();
+    admission.setOffloaded(isOffloaded);
+  }
+
+  OffloadSender getOffloadSender() {
+    return offload;
   }
 
   public boolean isJammed() {
@@ -178,7 +218,18 @@ public final class StreamWriter {
               isUrgent,
               captureUs,
               getRank());
-      stream.append(header, data, isKeyframe && index == 0, isPushed, delayUs);
+      Chunk chunk = stream.addChunk(header, data, isKeyframe && index == 0);
+      if (!(isOffloaded && isTreeRefused())) {
+        stream.getDispatcher().onAppended(chunk, isPushed && !isOffloaded, delayUs);
+      }
+      if (isOffloaded && isPushed && layer == 0) {
+        stream.getDispatcher().offload(chunk, offload);
+        if (!isKeyframe && !hasMeshChunk) {
+          // A cell adds its whole delay to the bound on a frame's age, and the mesh next to none.
+          hasMeshChunk = true;
+          stream.getDispatcher().resendOffloaded(header.sequence());
+        }
+      }
     }
   }
 
@@ -197,8 +248,10 @@ public final class StreamWriter {
 
   /** Pushes a base chunk to command again. */
   public void resend(int sequence) {
-    if (!isRefused()) {
+    if (getRefusal() == Announcement.Refusal.NONE) {
       stream.resend(sequence);
+    } else if (isOffloaded) {
+      stream.getDispatcher().resendOffloaded(sequence);
     }
   }
 

@@ -35,6 +35,7 @@ import org.guardmesh.core.transport.message.Handoff;
 import org.guardmesh.core.transport.message.Join;
 import org.guardmesh.core.transport.message.LimitReport;
 import org.guardmesh.core.transport.message.MediaProfile;
+import org.guardmesh.core.transport.message.OffloadGrant;
 import org.guardmesh.core.transport.message.Prune;
 import org.guardmesh.core.transport.message.RankReport;
 import org.guardmesh.core.transport.message.RepairRequest;
@@ -44,6 +45,8 @@ import org.guardmesh.core.transport.message.StreamId;
 import org.guardmesh.core.transport.message.Symbol;
 import org.guardmesh.core.transport.message.SymbolRequest;
 import org.guardmesh.core.transport.metrics.MediaCounter;
+import org.guardmesh.core.transport.offload.OffloadReceiver;
+import org.guardmesh.core.transport.offload.OffloadSender;
 import org.guardmesh.core.transport.send.ChannelTiming;
 import org.guardmesh.core.transport.send.ForwardingEngine;
 import org.guardmesh.core.transport.send.UplinkGrants;
@@ -73,6 +76,7 @@ public final class Transport {
 
   private final NodeContext context;
   private final RoutingService routing;
+  private final LinkLayer link;
   private final Flooder flooder;
   private final CommandGradient gradient;
   private final RadioAirtime airtime;
@@ -81,6 +85,7 @@ public final class Transport {
   private final AnypathForwarder anypath;
   private final UplinkService uplink;
   private final UplinkIngress uplinkIngress;
+  private final OffloadReceiver offloadReceiver;
   private final StreamTable streams;
   private final Map<MediaProfile, Listener> listeners = new HashMap<>();
   private final Map<Long, StreamWriter> writers = new HashMap<>();
@@ -97,6 +102,7 @@ public final class Transport {
       UplinkService uplink,
       CommandSites sites) {
     this.context = context;
+    this.link = link;
     this.gradient = gradient;
     this.airtime = airtime;
     flooder = routing.getFlooder();
@@ -136,6 +142,9 @@ public final class Transport {
     streams =
         new StreamTable(
             context, (id, isSource) -> new Stream(id, isSource, services), this::onRemoved);
+
+    offloadReceiver = new OffloadReceiver(context, link, gradient, this::onOffloadedChunk);
+    link.register(OffloadGrant.TYPE, this::onOffloadGrant);
 
     // A replayed symbol is harmless: it is either a duplicate or past its deadline.
     link.registerReplaySafe(Symbol.TYPE, (sender, symbol) -> onSymbol(sender, symbol, null));
@@ -223,6 +232,7 @@ public final class Transport {
             airtime,
             gradient,
             new SourceAdmission(context, airtime, this::getPathHeadroom),
+            new OffloadSender(context, link, uplink, stream.getId()),
             stream,
             flowClass,
             takeStart());
@@ -337,7 +347,7 @@ public final class Transport {
       }
     }
     if (sender.getMedium() == Medium.UPLINK && sender.isVerified()) {
-      onUplinkSymbol(sender, id, symbol.getBurst().chunk().baseRank());
+      onUplinkSymbol(sender, id, symbol);
     }
     boolean wasEmpty = stream.getChunks().getKnownSequence() < 0;
     stream.getDispatcher().onSymbol(sender, symbol, frame);
@@ -345,14 +355,30 @@ public final class Transport {
   }
 
   /** A guard stops no talker, since its downlink concerns only its own listeners. */
-  private void onUplinkSymbol(Neighbor sender, long stream, long rank) {
+  private void onUplinkSymbol(Neighbor sender, long stream, Symbol symbol) {
+    long rank = symbol.getBurst().chunk().baseRank();
     if (!FlowRank.isVoice(rank)) {
       // Frequent probes acknowledge the relay's window of video.
       uplink.activate();
     }
     if (context.getConfig().role() == Role.RELAY) {
       uplinkIngress.onSymbol(sender, stream, rank, context.getNowUs());
+      offloadReceiver.onOtherMedia(sender, symbol);
     }
+  }
+
+  private void onOffloadGrant(Neighbor sender, OffloadGrant grant) {
+    StreamWriter writer = writers.get(grant.stream());
+    if (writer != null && sender.getMedium() == Medium.UPLINK) {
+      writer.getOffloadSender().onGrant(sender, grant);
+    }
+  }
+
+  private void onOffloadedChunk(Neighbor sender, List<Symbol> symbols) {
+    streams
+        .findOrAdd(symbols.get(0).getBurst().advert().stream())
+        .getDispatcher()
+        .onOffloadedChunk(sender, symbols);
   }
 
   private void onStatus(Neighbor sender, Status status) {

@@ -41,6 +41,13 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   /** Three probes at this interval detect a failure within about 300 ms. */
   private static final long FAST_PROBE_INTERVAL_US = 60_000;
 
+  /** The first reply to an attachment starts a feed, so a lost probe must not delay it much. */
+  private static final long FIRST_ATTACHMENT_INTERVAL_US = 100_000;
+
+  private static final long ATTACHMENT_INTERVAL_US = 300_000;
+  private static final long ATTACHMENT_LIFETIME_US = 500_000;
+  private static final long FIRST_ATTACHMENT_PERIOD_US = 1_000_000;
+
   private static final long BRIDGE_PROBE_INTERVAL_US = 250_000;
   private static final long STANDBY_PROBE_INTERVAL_US = 1_000_000;
   private static final long MAX_PROBE_INTERVAL_US = 3_000_000;
@@ -102,6 +109,10 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   private Mode mode = Mode.OFF;
   private @Nullable RelayPath selected;
 
+  private @Nullable Message attachment;
+  private long attachmentStartUs;
+  private long attachmentEndUs = Timer.DISTANT_PAST_US;
+
   private boolean isOffered;
   private boolean isIsolated;
   private long activeEndUs;
@@ -135,6 +146,26 @@ final class GuardUplink implements LinkLayer.BeaconSource {
       timer.scheduleNoLaterThan(nowUs);
     }
     activeEndUs = nowUs + ACTIVE_PERIOD_US;
+  }
+
+  void attachToProbes(Message message) {
+    if (selected != null && !selected.mayBeChoked()) {
+      return;
+    }
+    long nowUs = context.getNowUs();
+    if (nowUs >= attachmentEndUs) {
+      attachmentStartUs = nowUs;
+      timer.scheduleNoLaterThan(nowUs);
+    }
+    attachment = message;
+    attachmentEndUs = nowUs + ATTACHMENT_LIFETIME_US;
+    activate();
+  }
+
+  @Nullable Neighbor findChokedRelay() {
+    return selected != null && selected.mayBeChoked() && selected.reachesCommand()
+        ? selected.getRelay()
+        : null;
   }
 
   boolean isBridge() {
@@ -593,6 +624,21 @@ final class GuardUplink implements LinkLayer.BeaconSource {
   }
 
   private long getProbeIntervalUs(RelayPath path) {
+    long intervalUs = getModeIntervalUs(path);
+    if (!carriesAttachment(path)) {
+      return intervalUs;
+    }
+    boolean isFirst = context.getNowUs() - attachmentStartUs < FIRST_ATTACHMENT_PERIOD_US;
+    return Math.min(intervalUs, isFirst ? FIRST_ATTACHMENT_INTERVAL_US : ATTACHMENT_INTERVAL_US);
+  }
+
+  private boolean carriesAttachment(RelayPath path) {
+    return context.getNowUs() < attachmentEndUs
+        && (selected == null || selected == path)
+        && path.mayBeChoked();
+  }
+
+  private long getModeIntervalUs(RelayPath path) {
     RelayPath current = selected;
     boolean isFast = path.getGrade() == PathGrade.FAST;
     boolean isInDoubt = path.isSuspect() || (current != null && current.isSuspect());
@@ -636,11 +682,15 @@ final class GuardUplink implements LinkLayer.BeaconSource {
     Neighbor relay = path.getRelay();
     Probe probe = path.createProbe(isBridged(path), getAccess(), getReachedSiteId(), nowUs);
     counters.increment(UplinkCounter.UPLINK_PROBES_SENT);
+    Message[] messages =
+        attachment != null && carriesAttachment(path)
+            ? new Message[] {probe, attachment}
+            : new Message[] {probe};
     if (relay == null) {
-      port.sendFirstContact(path.getAddress(), probe);
+      port.sendFirstContact(path.getAddress(), messages);
       return;
     }
-    port.sendKeepalive(relay, probe);
+    port.sendKeepalive(relay, messages);
     port.onProbeSent(relay, probe.sequence());
     if (probe.isBridge() && nowUs >= path.beaconContentDueUs) {
       path.beaconContentDueUs = nowUs + UplinkService.BEACON_CONTENT_SPACING_US;

@@ -208,6 +208,11 @@ final class RelayPath {
     return true;
   }
 
+  /** Returns whether even the idle round trip is too long for voice, or is not known yet. */
+  boolean mayBeChoked() {
+    return getBaselineUs() >= UplinkPacer.FAST_ROUND_TRIP_US;
+  }
+
   /** See {@link Probe#isTestingPath}. */
   boolean isTestingPath() {
     return jump.getLevelCount() >= MIN_LEVEL_COUNT

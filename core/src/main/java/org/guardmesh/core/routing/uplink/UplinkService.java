@@ -6,6 +6,7 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.gradient.CommandGradient;
+import org.guardmesh.core.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the uplink, and elects the guards that keep one open for their neighbors. */
@@ -118,6 +119,18 @@ public final class UplinkService {
    */
   public void reportFailure(Neighbor relay) {
     activate();
+  }
+
+  /** Sends {@code message} with each probe of a choked uplink for 0.5 s, and probes more often. */
+  public void attachToProbes(Message message) {
+    if (guard != null) {
+      guard.attachToProbes(message);
+    }
+  }
+
+  /** Returns the selected relay, if the path to it is choked and it reaches command. */
+  public @Nullable Neighbor findChokedRelay() {
+    return guard == null ? null : guard.findChokedRelay();
   }
 
   /** Returns whether this guard's uplink carries the broadcasts of its radio component. */

@@ -6,10 +6,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.guardmesh.core.platform.Counters;
 import org.guardmesh.core.platform.NodeContext;
+import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.transport.cache.Chunk;
 import org.guardmesh.core.transport.cache.ChunkStore;
 import org.guardmesh.core.transport.cache.StreamState;
+import org.guardmesh.core.transport.message.Announcement;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.metrics.MediaCounter;
 import org.guardmesh.core.wire.MalformedException;
@@ -29,6 +31,9 @@ final class Playout {
 
   /** No frame waits once the picture has been still for this long. */
   private static final long MAX_STILL_US = 170_000;
+
+  /** The least age of a frame from a choked cell, which hides its jitter and most recoveries. */
+  private static final long OFFLOAD_DELAY_US = 850_000;
 
   private static final long ENHANCEMENT_TIMEOUT_US = 600_000;
   private static final int MAX_WAITING_COUNT = 64;
@@ -164,7 +169,7 @@ final class Playout {
   private void showWaiting() {
     long nowUs = context.getNowUs();
     while (true) {
-      long delayUs = shownCount == 0 ? 0 : chunks.getArrivals().getPlayoutDelayUs(nowUs);
+      long delayUs = shownCount == 0 ? 0 : getDelayUs(nowUs);
       long limit = -1;
       long wakeUs = Timer.NEVER;
       for (Waiting entry : waiting.values()) {
@@ -191,6 +196,19 @@ final class Playout {
         showFirst();
       }
     }
+  }
+
+  /**
+   * A feed that the radio refuses reaches a screen only over a choked cell. Its age limits the
+   * delay, because the end of a refusal can be missed.
+   */
+  private long getDelayUs(long nowUs) {
+    Announcement announcement = state.getAnnouncement();
+    return context.getConfig().role() == Role.SCREEN
+            && announcement != null
+            && announcement.refusal() != Announcement.Refusal.NONE
+        ? Math.min(OFFLOAD_DELAY_US, 2 * chunks.getArrivals().getAgeUs())
+        : chunks.getArrivals().getPlayoutDelayUs(nowUs);
   }
 
   private boolean isDecodable(VideoFrame frame) {

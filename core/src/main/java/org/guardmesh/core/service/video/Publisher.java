@@ -44,6 +44,9 @@ final class Publisher {
   /** A keyframe up to this age reaches command sooner than a new one, and is still live there. */
   private static final long MAX_WITHHELD_AGE_US = 250_000;
 
+  /** A keyframe takes up to this much longer over a choked cell than over the mesh. */
+  private static final long OFFLOAD_DELAY_US = 700_000;
+
   private static final long START_PAUSE_US = 250_000;
 
   /** Under one frame interval, so that frames stay in order. */
@@ -216,7 +219,7 @@ final class Publisher {
    * that the feed is unwatched makes any remaining viewer do so.
    */
   void setViewerLeft(boolean hasLeft) {
-    hasViewerLeft = hasLeft && writer.isSuspended();
+    hasViewerLeft = hasLeft && writer.isTreeRefused();
   }
 
   void onRequest(FeedRequest request, boolean isFromCommand) {
@@ -224,12 +227,13 @@ final class Publisher {
 
     long nowUs = context.getNowUs();
     markWatched(nowUs);
-    if (writer.isSuspended()) {
+    if (isFromCommand ? writer.isSuspended() : writer.isTreeRefused()) {
       return;
     }
     boolean isAnswered =
         request.keySequence() < stream.getChunks().getKeySequence()
-            && keyframes.hasRecentKeyframe(nowUs);
+            && keyframes.hasRecentKeyframe(
+                isFromCommand && writer.isOffloaded() ? nowUs - OFFLOAD_DELAY_US : nowUs);
     if (!request.needsKeyframe() || isAnswered) {
       return;
     }
@@ -296,8 +300,10 @@ final class Publisher {
       append(frame, nowUs);
     }
     // Every viewer needs a keyframe after a refusal, and would take a second to ask.
-    boolean hasResumed = wasRefused && !stream.isRefusedLocally() && !frame.isKeyframe();
-    wasRefused = stream.isRefusedLocally();
+    boolean isRefused =
+        stream.isRefusedLocally() || (writer.isOffloaded() && writer.isTreeRefused());
+    boolean hasResumed = wasRefused && !isRefused && !frame.isKeyframe();
+    wasRefused = isRefused;
     if ((hasResumed || needsKeyframe) && !writer.isSuspended()) {
       if (!writer.isJammed()) {
         // Sent unasked, it also ends the refusal at viewers that have missed the announcement.
@@ -320,16 +326,16 @@ final class Publisher {
 
   /** Ranks the feed by who watches it, reserves its airtime, and tells the venue of a change. */
   private void updateAdmission(long nowUs) {
+    boolean hasGuards = stream.hasChildren() || (previews.hasSubscribers() && !hasViewerLeft);
     // A fixed camera is on only while it is watched.
-    if (FeedId.isFixedCamera(FeedId.fromStream(stream))
-        || stream.hasChildren()
-        || (previews.hasSubscribers() && !hasViewerLeft)) {
+    if (FeedId.isFixedCamera(FeedId.fromStream(stream)) || hasGuards) {
       markWatched(nowUs);
     }
     demand = nowUs - demandUs < Demand.LIFETIME_US ? demand : Demand.NONE;
     FlowClass flowClass = getFlowClass(nowUs);
     writer.setFlowClass(flowClass);
     writer.reserve(isWanted(nowUs));
+    writer.updateOffload(isWanted(nowUs), hasGuards);
     previews.update(demand.isPushed() && writer.isRefused(), nowUs);
     if ((writer.getRefusal() != announcedRefusal
             || writer.isCutOff() != isAnnouncedCutOff
@@ -358,7 +364,7 @@ final class Publisher {
 
   /** Starts command from the keyframe that it has not been sent, or else from a new one. */
   private void resumePush(long nowUs) {
-    if (nowUs - withheldKeyframeUs < MAX_WITHHELD_AGE_US) {
+    if (nowUs - withheldKeyframeUs < MAX_WITHHELD_AGE_US && !writer.isOffloaded()) {
       announceAdmission();
       writer.pushWithheld(withheldKeyframeUs);
       withheldKeyframeUs = Timer.DISTANT_PAST_US;

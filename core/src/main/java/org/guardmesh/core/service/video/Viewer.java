@@ -79,6 +79,7 @@ final class Viewer implements ChunkConsumer {
   private @Nullable Stream stream;
   private @Nullable Playout playout;
   private long frameUs;
+  private long firstFrameUs = Timer.NEVER;
 
   private long checkUs;
   private long attachedUs;
@@ -259,7 +260,10 @@ final class Viewer implements ChunkConsumer {
     shownStream = Objects.requireNonNull(stream).getId();
     shownNumber = frame.number();
 
-    hasCaughtUp |= frameUs - frame.captureTimeUs() < LIVE_AGE_US;
+    firstFrameUs = Math.min(firstFrameUs, frameUs);
+    // No frame that crosses a choked cell is live.
+    hasCaughtUp |=
+        frameUs - frame.captureTimeUs() < LIVE_AGE_US || frameUs - firstFrameUs > OUTAGE_US / 2;
     reported = Refusal.NONE;
     requestCount = 0;
     clientAttemptCount = frame.isKeyframe() ? 0 : clientAttemptCount;

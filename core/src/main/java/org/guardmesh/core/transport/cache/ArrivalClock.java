@@ -45,6 +45,11 @@ public final class ArrivalClock {
     return queueingDelayUs;
   }
 
+  /** Returns the smoothed age at which base chunks complete. */
+  public long getAgeUs() {
+    return minDelayUs + queueingDelayUs;
+  }
+
   /** Returns the minimum age at which to show a frame; see {@link PlayoutDelay}. */
   public long getPlayoutDelayUs(long nowUs) {
     return playoutDelay.getUs(nowUs);

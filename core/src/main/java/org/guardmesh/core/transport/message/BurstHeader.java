@@ -19,7 +19,7 @@ public record BurstHeader(
     @Nullable Custody custody,
     String label) {
 
-  static BurstHeader decode(WireReader reader, boolean hasCustody) {
+  public static BurstHeader decode(WireReader reader, boolean hasCustody) {
     Advert advert = Advert.decode(reader);
     MediaProfile profile = StreamId.getProfile(advert.stream());
     return new BurstHeader(
@@ -31,7 +31,7 @@ public record BurstHeader(
         profile.hasLabelInSymbols() ? reader.readString(Announcement.MAX_LABEL_BYTES) : "");
   }
 
-  void encode(WireWriter writer) {
+  public void encode(WireWriter writer) {
     advert.encode(writer);
     chunk.encode(writer);
     writer.writeLong(senderCaptureUs);

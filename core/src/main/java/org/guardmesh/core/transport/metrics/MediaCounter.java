@@ -60,6 +60,8 @@ public enum MediaCounter implements Counter {
   MEDIA_DROPPED_REFUSED,
   /** Base chunks that this device's camera pushed again, because command found them overdue. */
   MEDIA_CHUNKS_RESENT,
+  /** Base chunks that this device's camera sent over a choked uplink, for lack of airtime. */
+  MEDIA_CHUNKS_OFFLOADED,
   /** Keyframes published by this device's camera. */
   MEDIA_KEYFRAMES_PUBLISHED,
   /** Chunks not sent because their deadline passed in the queue, or a keyframe replaced them. */

@@ -83,7 +83,7 @@ public final class BurstEncoder {
     return new Symbol(createHeader(chunk, egress, null, nowUs), recoding, payload);
   }
 
-  private BurstHeader createHeader(
+  public BurstHeader createHeader(
       Chunk chunk, Egress egress, @Nullable Custody custody, long nowUs) {
     return new BurstHeader(
         adverts.createAdvert(egress, nowUs),
