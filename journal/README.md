@@ -111,6 +111,8 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [console-clock](design/console-clock.md): One clock for the console.
 - [replay](design/replay.md): Replay of the last transmissions.
 - [phone-kit](design/phone-kit.md): A phone as a node's display.
+- [headset](design/headset.md): A headset beside the page, and its playout.
+- [radio-patch](design/radio-patch.md): Patching talkgroups to radios.
 - [rtp-and-evidence](design/rtp-and-evidence.md): RTP and evidence.
 - [rtp-inputs](design/rtp-inputs.md): RTP inputs trust the bitstream, and report every discard.
 - [rtsp](design/rtsp.md): RTSP in and out, and fixed cameras without enrollment.

@@ -95,7 +95,8 @@ public final class NodeConnection {
               if (!result.isSuccess()) {
                 failure = String.valueOf(result.cause().getMessage());
               }
-              attempt.channel().closeFuture().addListener(closed -> onClosed());
+              // A failed write closes the channel at once, inside the listener's own call.
+              attempt.channel().closeFuture().addListener(closed -> deferOnClosed());
             });
   }
 
@@ -193,6 +194,12 @@ public final class NodeConnection {
     failure = cause;
     if (channel != null) {
       var unused = channel.close();
+    }
+  }
+
+  private void deferOnClosed() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(this::onClosed);
     }
   }
 

@@ -3,11 +3,7 @@ package org.guardmesh.gateway.connector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
-import org.guardmesh.core.platform.Role;
-import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
-import org.guardmesh.node.input.CredentialsFile;
 import org.guardmesh.node.input.InputException;
 import org.guardmesh.node.storage.IoErrors;
 
@@ -19,15 +15,6 @@ public final class Checks {
   }
 
   private Checks() {}
-
-  public static String checkRole(NodeSettings node, Role expected) throws IOException {
-    Role role = CredentialsFile.read(node.credentialsFile()).getMember().role();
-    String detail = "the device's role is " + role.name().toLowerCase(Locale.ROOT);
-    if (role != expected) {
-      throw new IOException(detail + "; expected " + expected.name().toLowerCase(Locale.ROOT));
-    }
-    return detail;
-  }
 
   /** Checks {@code directory}, or the ancestor in which it would be created. */
   public static String checkWritable(Path directory) throws IOException {

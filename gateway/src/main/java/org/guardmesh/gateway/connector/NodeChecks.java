@@ -1,5 +1,6 @@
 package org.guardmesh.gateway.connector;
 
+import java.util.Locale;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.node.config.NodeSettings;
@@ -14,11 +15,16 @@ public final class NodeChecks {
 
   /** Checks that the node of the connector {@code name} is a screen. */
   public static Finding examineScreen(String name, NodeSettings node) {
+    return examineRole(name, node, Role.SCREEN);
+  }
+
+  public static Finding examineRole(String name, NodeSettings node, Role expected) {
+    String role = expected.name().toLowerCase(Locale.ROOT);
     try {
       Member member = CredentialsFile.read(node.credentialsFile()).getMember();
-      return member.role() == Role.SCREEN
-          ? new Finding(Verdict.OK, name, "device " + member.id() + " is a screen")
-          : new Finding(Verdict.FAIL, name, "device " + member.id() + " must be a screen");
+      return member.role() == expected
+          ? new Finding(Verdict.OK, name, "device " + member.id() + " is a " + role)
+          : new Finding(Verdict.FAIL, name, "device " + member.id() + " must be a " + role);
     } catch (InputException exception) {
       return new Finding(Verdict.FAIL, name, String.valueOf(exception.getMessage()));
     }

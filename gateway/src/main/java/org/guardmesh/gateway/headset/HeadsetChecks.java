@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.gateway.connector.Checks;
+import org.guardmesh.gateway.connector.NodeChecks;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
@@ -20,11 +21,7 @@ final class HeadsetChecks {
     AudioDevice device = new AudioDevice(settings.audioDevice());
     boolean isPlaying = "playing".equals(findHeadsetState(node));
     return List.of(
-        runCheck(
-            "headset",
-            () ->
-                Checks.checkRole(node, Role.GUARD)
-                    + (isPlaying ? "; it plays" : "; it does not play")),
+        NodeChecks.examineRole("headset", node, Role.GUARD),
         runCheck("talk_key", () -> checkKey(settings.talkKey())),
         runCheck("emergency_key", () -> checkKey(settings.emergencyKey())),
         runCheck(
@@ -35,7 +32,7 @@ final class HeadsetChecks {
               if (!isPlaying) {
                 device.openOutput().close();
               }
-              return "the audio device plays";
+              return isPlaying ? "the running headset plays" : "the audio device plays";
             }),
         runCheck(
             "microphone",

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.guardmesh.core.crypto.Talkgroups;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.gateway.connector.Checks;
+import org.guardmesh.gateway.connector.NodeChecks;
 import org.guardmesh.node.client.ApiClient;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
@@ -28,7 +28,7 @@ final class PatchChecks {
 
   static List<Doctor.Finding> examine(List<PatchSettings> patches, NodeSettings node) {
     List<Doctor.Finding> findings = new ArrayList<>();
-    findings.add(runCheck("radio", () -> Checks.checkRole(node, Role.SCREEN)));
+    findings.add(NodeChecks.examineScreen("radio", node));
     findings.add(runCheck("radio", () -> Checks.checkWritable(getStateDirectory(node))));
     List<Map<?, ?>> reports = fetchList(node, "/status", "patches");
     List<Map<?, ?>> talkgroups = fetchList(node, "/roster", "talkgroups");

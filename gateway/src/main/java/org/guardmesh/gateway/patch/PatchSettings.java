@@ -1,12 +1,12 @@
 package org.guardmesh.gateway.patch;
 
-import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.guardmesh.core.crypto.Talkgroups;
+import org.guardmesh.gateway.connector.Addresses;
 import org.guardmesh.node.input.YamlMapping;
 import org.jspecify.annotations.Nullable;
 
@@ -93,16 +93,7 @@ record PatchSettings(
   }
 
   private static InetSocketAddress readAddress(YamlMapping patch, String key) {
-    String text = patch.getString(key).strip();
-    int separatorIndex = text.indexOf(':');
-    String host = separatorIndex < 0 ? "127.0.0.1" : text.substring(0, separatorIndex);
-    String portText = text.substring(separatorIndex + 1);
-    int port = portText.matches("\\d{1,5}") ? Integer.parseInt(portText) : 0;
-    if (!NetUtil.isValidIpV4Address(host) || port < 1 || port > 65_535) {
-      throw patch.createValueError(key, "a port on loopback, or an address such as 192.0.2.1:6000");
-    }
-    InetSocketAddress address =
-        new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString(host), port);
+    InetSocketAddress address = Addresses.readListenAddress(patch, key);
     if (address.getAddress().isMulticastAddress()) {
       throw patch.createValueError(key, "a unicast address");
     }

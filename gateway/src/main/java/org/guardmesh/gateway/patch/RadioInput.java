@@ -1,5 +1,6 @@
 package org.guardmesh.gateway.patch;
 
+import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.guardmesh.core.wire.MalformedException;
 import org.guardmesh.gateway.audio.VoiceDecoder;
@@ -14,6 +15,11 @@ final class RadioInput {
   /** The offset grows by 0.1% of the media time, so that it follows a sender's slow clock. */
   private static final long DRIFT_DIVISOR = 1_000;
 
+  /** A stream that resumes later than its timestamps say has paused them, or has been stalled. */
+  private static final long MAX_JITTER_US = 100_000;
+
+  private static final long MAX_HELD_US = 400_000;
+
   /** Receives each frame, with the local time of its first sample. */
   interface Listener {
     void onFrame(short[] samples, long captureTimeUs);
@@ -22,7 +28,12 @@ final class RadioInput {
   private final RadioCodec codec;
   private final Function<byte[], short[]> decoder;
   private final Listener listener;
-  private short[] frame;
+
+  /** The packets of a late stream, until its pace shows whether they are a backlog. */
+  private final ArrayDeque<short[]> heldPackets = new ArrayDeque<>();
+
+  private long heldUs;
+  private final short[] frame;
   private int frameLength;
   private long lastArrivalUs = Long.MIN_VALUE / 2;
   private int ssrc;
@@ -58,11 +69,17 @@ final class RadioInput {
     long durationUs = getDurationUs(samples.length);
     long gapUs =
         Math.max(0, packet.timestamp() - nextTimestamp) * 1_000_000L / codec.getClockRateHz();
+    long expectedUs = nextCaptureUs + gapUs + durationUs / DRIFT_DIVISOR;
     long captureUs = nowUs - durationUs;
+    boolean isHeld;
     if (isNewStream) {
       frameLength = 0;
+      heldPackets.clear();
+      heldUs = 0;
+      isHeld = packet.ssrc() == ssrc && captureUs - expectedUs > MAX_JITTER_US;
     } else {
-      captureUs = Math.min(captureUs, nextCaptureUs + gapUs + durationUs / DRIFT_DIVISOR);
+      isHeld = !heldPackets.isEmpty() && expectedUs - captureUs > durationUs / 2;
+      captureUs = Math.min(captureUs, expectedUs);
     }
     ssrc = packet.ssrc();
     lastSequence = packet.sequence();
@@ -70,16 +87,25 @@ final class RadioInput {
     nextTimestamp =
         packet.timestamp() + samples.length * (codec.getClockRateHz() / codec.getSampleRateHz());
     nextCaptureUs = captureUs + durationUs;
-    addSamples(samples, captureUs);
+    heldPackets.add(samples);
+    heldUs += durationUs;
+    while (!heldPackets.isEmpty() && (!isHeld || heldUs > MAX_HELD_US)) {
+      short[] oldest = heldPackets.remove();
+      long startUs = nextCaptureUs - heldUs;
+      heldUs -= getDurationUs(oldest.length);
+      if (!isHeld) {
+        addSamples(oldest, startUs);
+      }
+    }
   }
 
   private void addSamples(short[] samples, long captureUs) {
     for (int index = 0; index < samples.length; index++) {
       frame[frameLength++] = samples[index];
       if (frameLength == frame.length) {
-        listener.onFrame(frame, captureUs + getDurationUs(index + 1) - VoiceEncoder.FRAME_US);
-        frame = new short[frame.length];
         frameLength = 0;
+        listener.onFrame(
+            frame.clone(), captureUs + getDurationUs(index + 1) - VoiceEncoder.FRAME_US);
       }
     }
   }

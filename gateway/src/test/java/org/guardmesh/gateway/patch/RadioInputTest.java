@@ -31,8 +31,20 @@ class RadioInputTest {
   void acceptsATalkspurtWhoseTimestampsPausedOrRestarted() {
     receive(10, 0, 20, 1_020);
     receive(11, 20, 20, 5_020);
+    receive(12, 40, 20, 5_040);
     receive(1, 0, 20, 9_020);
+    receive(2, 20, 20, 9_040);
 
-    assertThat(captureTimesMs).containsExactly(1_000L, 5_000L, 9_000L);
+    assertThat(captureTimesMs).containsExactly(1_000L, 5_000L, 5_020L, 9_000L, 9_020L);
+  }
+
+  @Test
+  void keepsOnlyTheFreshEndOfABacklog() {
+    receive(0, 0, 20, 1_020);
+    for (int sequence = 1; sequence <= 101; sequence++) {
+      receive(sequence, 20 * sequence, 20, Math.max(3_020, 1_020 + 20 * sequence));
+    }
+
+    assertThat(captureTimesMs).hasSize(22).startsWith(1_000L, 2_620L).endsWith(3_020L);
   }
 }

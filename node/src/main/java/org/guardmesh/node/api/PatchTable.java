@@ -3,6 +3,7 @@ package org.guardmesh.node.api;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.guardmesh.core.api.session.Sessions;
 import org.guardmesh.core.crypto.Directory;
 import org.guardmesh.core.crypto.Talkgroups;
@@ -29,7 +30,7 @@ final class PatchTable {
   private final Sessions sessions;
   private final Directory directory;
   private final Role role;
-  private final Map<String, Report> reportsByName = new LinkedHashMap<>();
+  private final Map<String, Report> reportsByName = new TreeMap<>();
 
   PatchTable(Sessions sessions, Directory directory, Role role) {
     this.directory = directory;
@@ -60,9 +61,11 @@ final class PatchTable {
             "enabled", request.getBoolean("enabled", true),
             "state", readText(request, "state"),
             "detail", request.has("detail") ? readText(request, "detail") : "");
-    if (previous == null
-        && reportsByName.size() == MAX_PATCH_COUNT
-        && !reportsByName.values().removeIf(report -> !isCurrent(report))) {
+    if (previous == null || !client.equals(previous.client())) {
+      // A gateway that starts reports every patch that it still has.
+      reportsByName.values().removeIf(report -> report.client() == null);
+    }
+    if (!reportsByName.containsKey(name) && reportsByName.size() == MAX_PATCH_COUNT) {
       throw new RefusedException("too_large", "the node has " + MAX_PATCH_COUNT + " patches");
     }
     reportsByName.put(name, new Report(client, sessions.getTimeUs(), fields));

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.guardmesh.gateway.Gateway;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.testing.LocalNodes;
@@ -186,6 +187,28 @@ class RadioPatchTest {
       wall.call("set_patch", "name", "DMR", "enabled", true);
       Waits.waitUntil("the radio has speech", () -> !radio.getArrivals().isEmpty());
     }
+  }
+
+  @Test
+  void resumesAfterTheNodeRestartsInMidSpeechAndForgetsARenamedPatch() throws Exception {
+    startGateway(radio.formatPatch("DMR", "north"));
+    talkOnRadioUntil("a guard hears the radio", () -> guard.getVoiceFrames().size() > 10);
+    FutureTask<Boolean> restart =
+        new FutureTask<>(
+            () -> {
+              nodes.restartNode(SCREEN_ID, "");
+              return true;
+            });
+    new Thread(restart).start();
+    talkOnRadioUntil("the node has restarted", restart::isDone);
+    int frameCount = guard.getVoiceFrames().size();
+    talkOnRadioUntil("speech resumes", () -> guard.getVoiceFrames().size() > frameCount + 25);
+
+    wall = nodes.connect(SCREEN_ID);
+    gateway.close();
+    waitForState("down");
+    startGateway(radio.formatPatch("TETRA", "north"));
+    assertThat(wall.call("get_status").at("/result/patches")).hasSize(1);
   }
 
   @Test
