@@ -32,6 +32,36 @@ class CrushPageTest extends PageTestBase {
   }
 
   @Test
+  void shouldListAClosedTileWhoseIncidentHasAnother() {
+    List<Integer> guards = List.of(10, 11);
+    for (int guard : guards) {
+      node.addEntry(guard, "emergency", true);
+      node.startCamera(guard);
+    }
+    node.openIn(page);
+    page.waitForText("#emergencies", "2 emergencies");
+
+    page.click(VenueTestBase.selectTile(11) + "[data-state=live] [data-slot=close]");
+
+    page.waitForText("#cameras", "Watch guard-11");
+  }
+
+  @Test
+  void shouldKeepADirectionOverrideOutOfADispatch() {
+    new MatchNight(node).addContacts();
+    node.addEntry(10, "emergency", true, "text", "Fight \u202Eetag");
+    node.openIn(page);
+    page.type("#operator", "Okafor");
+    page.click("#emergencies [data-action=select]");
+    page.waitForText("#nearest", "guard-");
+
+    page.click("#dispatch-nearest");
+
+    assertThat(page.evaluate("document.querySelector('#order-text').value").toString())
+        .endsWith("Fight etag (Okafor)");
+  }
+
+  @Test
   void shouldShowFourIncidentsWithoutScrollingAndHearWhatItShows() {
     node.openIn(page);
     List<List<Integer>> gates = new MatchNight(node).addCrush();

@@ -225,6 +225,8 @@ class IncidentTest extends VenueTestBase {
   void shouldShowTheNotesOfAnIncidentThatIsOlderThanFiftyClosedOnes() throws Exception {
     String alertId = venue.raiseEmergency(ANA, "fight");
     venue.submit(CONTROL, "kind", "incident", "type", "note", "subject", alertId, "text", "Knife");
+    venue.submit(
+        CONTROL, "kind", "incident", "type", "outcome", "subject", alertId, "text", "Over");
     Browser wall = openConsole(CONTROL);
     wall.waitForCount("#emergencies li", 1);
     for (int index = 0; index < 50; index++) {
@@ -235,9 +237,27 @@ class IncidentTest extends VenueTestBase {
 
     wall.type("#search", "fight");
     wall.waitForCount("#incidents li", 1);
+    wall.waitForText("#incidents", "Outcome: Over");
     wall.click("#incidents" + SELECT);
 
     wall.waitForText("#notes", "Knife");
+  }
+
+  @Test
+  void shouldRecordANoteInsteadOfAnOutcomeWhileAnEmergencyStaysOpen() throws Exception {
+    Browser wall = openConsole(CONTROL);
+    raiseAtGate(ANA);
+    wall.click("#emergencies [data-action=acknowledge]");
+    raiseAtGate(BEN);
+    wall.waitForText("#emergencies", "2 emergencies");
+    wall.click("#emergencies" + SELECT);
+    wall.waitForText("#close-incident", "resolve 1 acknowledged of 2");
+
+    wall.type("#incident-text", "Ana is safe");
+    wall.hold("#close-incident");
+
+    wall.waitForText("#notes", "Ana is safe");
+    assertThat(venue.call(CONTROL, "get_incidents").at("/incidents/0/outcome").isNull()).isTrue();
   }
 
   @Test

@@ -118,7 +118,7 @@ final class MatchNight {
     node.addEntry(StubNode.SCREEN_ID, "kind", kind, "subject", id, "text", "Okafor");
   }
 
-  private void addContacts() {
+  void addContacts() {
     List<Map<String, Object>> contacts = new ArrayList<>();
     for (int id = 1; id <= GUARD_COUNT; id++) {
       int guard = id;

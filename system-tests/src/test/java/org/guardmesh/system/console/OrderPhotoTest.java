@@ -233,6 +233,7 @@ class OrderPhotoTest extends VenueTestBase {
 
     handheld.waitForCondition(
         isWhole.replace("SELECTOR", "#photo-orders").replace("MIN_HEIGHT", "240"));
+    handheld.waitUntilUncovered("#photo-orders [data-action=report]");
   }
 
   @Test

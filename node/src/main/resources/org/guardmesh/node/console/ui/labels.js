@@ -170,11 +170,17 @@ export function formatNames(names, maxCount) {
   return names.slice(0, maxCount).join(", ") + suffix;
 }
 
+/**
+ * A direction override in `text` would also reverse what follows it, such as a name.
+ * @param {string} text
+ */
+export function removeBidiControls(text) {
+  return text.replace(/\p{Bidi_Control}/gu, "");
+}
+
 /** @param {{type?: string, emergency?: boolean}} alert */
 export function formatTitle({ type = "", emergency }) {
-  // A direction override in `type` would also reverse the sender's name that follows the title.
-  const name = type
-    .replace(/\p{Bidi_Control}/gu, "")
+  const name = removeBidiControls(type)
     .replaceAll("_", " ")
     .replace(/^./, (letter) => letter.toUpperCase());
   if (!emergency) return name || "Alert";

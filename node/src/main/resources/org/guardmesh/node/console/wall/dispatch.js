@@ -13,6 +13,7 @@ import {
   formatRadiusSuffix,
   formatNames,
   formatTitle,
+  removeBidiControls,
 } from "../ui/labels.js";
 import { ListView } from "../ui/list-view.js";
 import { describeAlertLocation } from "./alert-location.js";
@@ -148,10 +149,11 @@ export function createDispatch(session, state, orderForm) {
         : `${alert.sender_name} ${describeAlertLocation(roster, alert, position)}`;
     const summary = `Go to ${destination}${formatLevelSuffix(roster, position)}. ${formatTitle(alert)}.`;
     const operator = getOperatorName();
+    const parts = [summary, alert.text, operator && `(${operator})`];
     orderForm.addressDevices(
       guards.map(({ id }) => id),
       {
-        text: [summary, alert.text, operator && `(${operator})`].filter(Boolean).join(" "),
+        text: removeBidiControls(parts.filter(Boolean).join(" ")),
         alert,
         position: { ...position, level: getLevel(position) },
       },

@@ -77,8 +77,8 @@ export function createIncidentDetail(session, state) {
   };
   bindHold(
     getElement("close-incident"),
-    ({ alert, closable }) => {
-      submitText("outcome", alert);
+    ({ alert, alerts, closable }) => {
+      submitText(closable.length < alerts.length ? "note" : "outcome", alert);
       submitResponses(session, "resolve", closable);
     },
     () => shown,

@@ -22,6 +22,7 @@ import { createMatcher, createSearchText } from "../ui/search.js";
 export function createIncidentPanel(session, state) {
   const search = getElement("search", HTMLInputElement);
   const rowLimit = new RowLimit("more-incidents", render);
+  const initialRowCount = rowLimit.rowCount;
   /** @type {ListView<Incident>} A click acts on the alerts that the row last counted. */
   const incidentList = new ListView("emergencies", {
     templateId: "incidents-row",
@@ -83,6 +84,7 @@ export function createIncidentPanel(session, state) {
     const otherReports = openReports.filter((alert) => !state.findRecord(alert));
     const matches = [...otherReports, ...resolvedAlerts].filter(isMatch);
     otherList.render(rowLimit.apply(matches));
+    state.areOlderAlertsListed = matcher !== undefined || rowLimit.rowCount > initialRowCount;
 
     matchingReportCount = otherReports.filter(isMatch).length;
     const isCrowded = state.selectedAlert !== undefined && state.incidents.length > 1;

@@ -88,7 +88,7 @@ export function createTileGrid(session, state, selection) {
       sync.describeStaleness() || "No feed is open. An alert's feed opens here by itself.";
     setNotice("no-tiles", tiles.size === 0 ? emptyLabel : "");
 
-    // The selected incident lists its further cameras.
+    // The selected incident lists its further cameras, but a closed one is listed here too.
     const coveredSources = new Set(
       state.incidents
         .map(({ alerts }) => getSenders(alerts))
@@ -96,7 +96,7 @@ export function createTileGrid(session, state, selection) {
         .flat(),
     );
     const isUnshown = (/** @type {number} */ source) =>
-      !tiles.has(source) && !coveredSources.has(source);
+      !tiles.has(source) && (!coveredSources.has(source) || selection.isClosed(source));
     const unshown = [...emergencySources].filter(isUnshown);
     const subject = unshown.length > 1 ? `${unshown.length} emergencies have` : "1 emergency has";
     const hasLiveUnshown = unshown.some((source) => state.liveSources.has(source));

@@ -67,6 +67,11 @@ export class TileSelection extends Emitter {
     this.emit("change");
   }
 
+  /** @param {number} source */
+  isClosed(source) {
+    return this.#closedSources.has(source);
+  }
+
   /**
    * A pin stays, and so does the last tile of an unacknowledged incident.
    * @param {number} source

@@ -33,6 +33,8 @@ export class WallState {
   selectedAlert;
   /** @type {Device[]} The guards that the roll call's search has found. */
   searchedGuards = [];
+  /** Whether a search or "Show more" lists resolved alerts beyond the newest. */
+  areOlderAlertsListed = false;
 
   #session;
   #isLogChanged = true;
@@ -72,7 +74,9 @@ export class WallState {
 
   updateAlerts() {
     const alert = this.selectedAlert;
-    this.#records.setOlderIncluded(Boolean(alert && this.#session.log.findResolution(alert)));
+    this.#records.setOlderIncluded(
+      this.areOlderAlertsListed || Boolean(alert && this.#session.log.findResolution(alert)),
+    );
     if (!this.#isLogChanged && !this.#areRecordsChanged) return;
     if (this.#isLogChanged) this.#sortAlerts();
     this.#isLogChanged = this.#areRecordsChanged = false;
