@@ -116,6 +116,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [rtp-and-evidence](design/rtp-and-evidence.md): RTP and evidence.
 - [rtp-inputs](design/rtp-inputs.md): RTP inputs trust the bitstream, and report every discard.
 - [rtsp](design/rtsp.md): RTSP in and out, and fixed cameras without enrollment.
+- [sharing-and-observers](design/sharing-and-observers.md): Sharing an incident with a TAK server, and the observer role.
 - [order-photos](design/order-photos.md): A photo for every guard.
 - [footage-upload](design/footage-upload.md): Footage upload and honest exports.
 - [evidence-losses](design/evidence-losses.md): Losses and wrong answers in footage, recordings and exports.

@@ -70,6 +70,16 @@ final class VenueCommandTest {
   }
 
   @Test
+  void enrollsAnObserverThatCannotBecomeAScreen() throws IOException {
+    assertThat(enroll(HEADER + "1,Police,Observer,0,0,false,all\n")).isZero();
+
+    assertThat(readCredentials(1).getMember().getRoleName()).isEqualTo("observer");
+    assertThat(readSettings(1).interfaces().getMedia()).containsExactly(Medium.LAN);
+    assertThat(enroll(HEADER + "1,Police,screen,0,0,false,all\n")).isEqualTo(Main.EXIT_BAD_INPUT);
+    assertThat(output.toString()).contains("use a new id for another role");
+  }
+
+  @Test
   void enrollsFixedRadiosWithTheirInterfacesAndNoPermissions() throws IOException {
     assertThat(
             enroll(

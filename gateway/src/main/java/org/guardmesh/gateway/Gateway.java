@@ -22,6 +22,8 @@ import org.guardmesh.gateway.headset.HeadsetSettings;
 import org.guardmesh.gateway.patch.PatchConnector;
 import org.guardmesh.gateway.rtsp.RtspConnector;
 import org.guardmesh.gateway.rtsp.RtspSettings;
+import org.guardmesh.gateway.tak.TakConnector;
+import org.guardmesh.gateway.tak.TakSettings;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor;
 import org.guardmesh.node.input.InputException;
@@ -50,6 +52,7 @@ public final class Gateway implements AutoCloseable {
     parsers.put("cameras", block -> new CameraConnector(CameraSettings.read(block)));
     parsers.put("rtsp", block -> new RtspConnector(RtspSettings.read(block)));
     parsers.put("radio", PatchConnector::new);
+    parsers.put("tak", block -> new TakConnector(TakSettings.read(block)));
     return parsers;
   }
 

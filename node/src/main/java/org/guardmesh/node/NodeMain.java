@@ -87,7 +87,7 @@ public final class NodeMain {
       Daemons.start("launcher", () -> readLauncherInput(powerOn));
     }
     Credentials credentials = CredentialsFile.read(settings.credentialsFile());
-    settings.checkRole(credentials.getMember().role());
+    settings.checkMember(credentials.getMember());
     boolean needsWarmUp = emulator == null || warmUpUntilPowerOn(powerOn);
     Network network =
         emulator == null

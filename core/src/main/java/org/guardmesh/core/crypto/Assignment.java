@@ -85,6 +85,6 @@ public record Assignment(int deviceId, long version, AssignmentBody body, Signed
     if (body instanceof AssignmentBody.Release release) {
       return roster.verify(release.proof(), signerId);
     }
-    return signer.role() == Role.SCREEN && subject.role() == Role.GUARD;
+    return signer.hasAuthority() && subject.role() == Role.GUARD;
   }
 }

@@ -267,6 +267,18 @@ public final class Directory {
     }
   }
 
+  public boolean isObserver(int deviceId) {
+    Member member = roster.findMember(deviceId);
+    return member != null && member.isObserver();
+  }
+
+  /** Refuses {@code action} with the reason {@code forbidden} if the device is an observer. */
+  public void checkNotObserver(int deviceId, String action) throws RefusedException {
+    if (isObserver(deviceId)) {
+      throw new RefusedException("forbidden", "an observer cannot " + action);
+    }
+  }
+
   /** Refuses a client's request with the reason {@code suspended} if its device is suspended. */
   public void checkNotSuspended(int deviceId) throws RefusedException {
     if (isSuspended(deviceId)) {
@@ -321,6 +333,7 @@ public final class Directory {
   public boolean mayTalk(int deviceId, String talkgroup) {
     int calleeId = roster.findCalleeId(talkgroup);
     return roster.isPermitted(deviceId, talkgroup)
+        && !isObserver(deviceId)
         && !isSuspended(deviceId)
         && calleeId != deviceId
         && mayListen(calleeId == 0 ? deviceId : calleeId, talkgroup);

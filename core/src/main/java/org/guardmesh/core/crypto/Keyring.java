@@ -90,10 +90,15 @@ public final class Keyring {
     return directory.mayTalk(deviceId, directory.toTalkgroup(label));
   }
 
-  /** Returns whether {@code deviceId} is enrolled as a screen and not revoked. */
+  /** Returns whether {@code deviceId} is enrolled as a screen or an observer, and not revoked. */
   public boolean isCommand(int deviceId) {
     Member member = roster.findMember(deviceId);
     return member != null && member.role() == Role.SCREEN && !roster.isRevoked(deviceId);
+  }
+
+  /** Returns whether {@code deviceId} {@link #isCommand is command}, and no observer. */
+  public boolean hasAuthority(int deviceId) {
+    return isCommand(deviceId) && !directory.isObserver(deviceId);
   }
 
   /** Signs {@code payload} as this device. {@code purpose} names the kind of message. */
@@ -111,9 +116,9 @@ public final class Keyring {
     return roster.verify(purpose, signed);
   }
 
-  /** Returns whether a device for which {@link #isCommand} holds signed {@code signed}. */
+  /** Returns whether a device that {@link #hasAuthority} signed {@code signed}. */
   public boolean verifyCommand(String purpose, Signed signed) {
-    return isCommand(signed.getSigner()) && verify(purpose, signed);
+    return hasAuthority(signed.getSigner()) && verify(purpose, signed);
   }
 
   /**

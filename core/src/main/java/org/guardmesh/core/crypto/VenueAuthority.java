@@ -196,11 +196,11 @@ public final class VenueAuthority {
           "id " + member.id() + " is revoked; give the replacement device a new id");
     }
     Member previous = roster.findMember(member.id());
-    if (previous != null && previous.role() != member.role()) {
+    if (previous != null && !previous.getRoleName().equals(member.getRoleName())) {
       throw new IllegalArgumentException(
           String.format(
               "id %d is enrolled as a %s; revoke it and use a new id for another role",
-              member.id(), previous.role().name().toLowerCase(Locale.ROOT)));
+              member.id(), previous.getRoleName()));
     }
   }
 

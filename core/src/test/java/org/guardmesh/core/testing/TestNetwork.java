@@ -84,7 +84,23 @@ public final class TestNetwork {
   }
 
   public TestDevice addDevice(int deviceId, Role role, Position post, Medium... media) {
-    Member member = new Member(deviceId, "device-" + deviceId, role, post, List.of(talkgroup));
+    return addDevice(
+        new Member(deviceId, "device-" + deviceId, role, post, List.of(talkgroup)), media);
+  }
+
+  public TestDevice addObserver(int deviceId, Medium... media) {
+    return addDevice(
+        new Member(
+            deviceId,
+            "device-" + deviceId,
+            Role.SCREEN,
+            new Position(0, 0),
+            List.of(talkgroup),
+            true),
+        media);
+  }
+
+  private TestDevice addDevice(Member member, Medium... media) {
     TestDevice device = new TestDevice(this, devices.size(), member, Set.of(media), random.split());
     devices.add(device);
     return device;

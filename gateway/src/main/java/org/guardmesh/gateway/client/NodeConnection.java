@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -137,6 +138,12 @@ public final class NodeConnection {
     if (isConnected) {
       writeCall(operation, fields, handler);
     }
+  }
+
+  /** Subscribes to {@code roster_changed} alone, by listening to no talkgroup. */
+  public void subscribeRoster() {
+    send("set_talkgroups", "talkgroups", List.of());
+    send("listen");
   }
 
   /** Sends a binary message from {@link MediaFrames}. */

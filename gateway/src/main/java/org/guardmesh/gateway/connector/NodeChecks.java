@@ -18,11 +18,21 @@ public final class NodeChecks {
     return examineRole(name, node, Role.SCREEN);
   }
 
+  /** Checks that the node of the connector {@code name} is a screen or an observer. */
+  public static Finding examineViewer(String name, NodeSettings node) {
+    return examineRole(name, node, Role.SCREEN, true);
+  }
+
   public static Finding examineRole(String name, NodeSettings node, Role expected) {
+    return examineRole(name, node, expected, false);
+  }
+
+  private static Finding examineRole(
+      String name, NodeSettings node, Role expected, boolean allowsObserver) {
     String role = expected.name().toLowerCase(Locale.ROOT);
     try {
       Member member = CredentialsFile.read(node.credentialsFile()).getMember();
-      return member.role() == expected
+      return member.role() == expected && (allowsObserver || !member.isObserver())
           ? new Finding(Verdict.OK, name, "device " + member.id() + " is a " + role)
           : new Finding(Verdict.FAIL, name, "device " + member.id() + " must be a " + role);
     } catch (InputException exception) {

@@ -1,6 +1,7 @@
 package org.guardmesh.gateway.rtsp;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,8 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.guardmesh.gateway.client.DeviceClock;
 import org.guardmesh.gateway.client.NodeConnection;
+import org.guardmesh.gateway.rtsp.RtspSettings.Access;
+import org.guardmesh.gateway.rtsp.RtspSettings.User;
 import org.guardmesh.node.api.MediaFrames;
 import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.NodeSettings;
@@ -35,6 +39,10 @@ final class FeedHub implements NodeConnection.Listener {
   private final Map<Player, Integer> sourcesByPlayer = new LinkedHashMap<>();
   private final Map<Integer, VideoCodec> liveCodecsBySource = new HashMap<>();
   private final Set<Integer> deviceIds = new HashSet<>();
+
+  /** The senders of the open alerts of shared incidents. */
+  private final Set<Integer> sharedSources = new HashSet<>();
+
   private boolean mayWatch;
   private boolean isPolling;
 
@@ -57,12 +65,15 @@ final class FeedHub implements NodeConnection.Listener {
   }
 
   /** Refuses a path that cannot be played. A camera that is off is no reason. */
-  void checkPath(StreamPath path) throws RtspException {
+  void checkPath(StreamPath path, User user) throws RtspException {
     if (!connection.isConnected() || deviceIds.isEmpty()) {
       throw new RtspException(503, "The gateway has no connection to its node");
     }
     if (!mayWatch) {
       throw new RtspException(403, "The gateway's device may not watch video");
+    }
+    if (!isPermitted(path, user)) {
+      throw new RtspException(403, "This user may play only the devices of shared incidents");
     }
     if (path.isEmergency() && path.number() > settings.emergencyPathCount()) {
       throw new RtspException(404, "emergency_paths is " + settings.emergencyPathCount());
@@ -70,6 +81,11 @@ final class FeedHub implements NodeConnection.Listener {
     if (!path.isEmergency() && !deviceIds.contains(path.number())) {
       throw new RtspException(404, "Device " + path.number() + " is not enrolled");
     }
+  }
+
+  private boolean isPermitted(StreamPath path, User user) {
+    return user.access() == Access.ALL
+        || (!path.isEmergency() && sharedSources.contains(path.number()));
   }
 
   boolean isPlaying(Player player) {
@@ -81,7 +97,7 @@ final class FeedHub implements NodeConnection.Listener {
       return;
     }
     StreamPath path = player.getPath();
-    checkPath(path);
+    checkPath(path, player.getUser());
     checkCapacity(path);
     Log.info("rtsp: playing " + player);
     sourcesByPlayer.put(player, EmergencySlots.NO_SOURCE);
@@ -187,16 +203,36 @@ final class FeedHub implements NodeConnection.Listener {
       }
       sendersByIncident.add(senders);
     }
+    updateSharedSources(reply.path("result"));
     slots.assignSources(sendersByIncident, liveCodecsBySource.keySet());
     attachPlayers();
+  }
+
+  /** A node that is catching up may not know yet that a share has ended, so none starts then. */
+  private void updateSharedSources(JsonNode result) {
+    Set<Integer> sources = new HashSet<>();
+    for (JsonNode incident : result.path("incidents")) {
+      if (incident.hasNonNull("share")) {
+        incident.path("open_alerts").forEach(alert -> sources.add(alert.path("sender").asInt()));
+      }
+    }
+    sharedSources.retainAll(sources);
+    if (result.path("current").asBoolean()) {
+      sharedSources.addAll(sources);
+    }
+    closePlayers(
+        player -> !isPermitted(player.getPath(), player.getUser()), "it is no longer shared");
+  }
+
+  @Override
+  public void onDisconnected() {
+    updateSharedSources(MissingNode.getInstance());
   }
 
   @Override
   public void onConnected() {
     isPolling = false;
-    // Only a client that listens is told of roster changes. This one selects no talkgroup.
-    connection.send("set_talkgroups", "talkgroups", List.of());
-    connection.send("listen");
+    connection.subscribeRoster();
     loadRoster();
     feedsBySource.values().forEach(WatchedFeed::watchSource);
   }
@@ -216,9 +252,13 @@ final class FeedHub implements NodeConnection.Listener {
   }
 
   private void closePlayers() {
-    for (Player player : List.copyOf(sourcesByPlayer.keySet())) {
+    closePlayers(player -> true, "the gateway's device may not watch video");
+  }
+
+  private void closePlayers(Predicate<Player> condition, String cause) {
+    for (Player player : sourcesByPlayer.keySet().stream().filter(condition).toList()) {
       removePlayer(player);
-      player.close("the gateway's device may not watch video");
+      player.close(cause);
     }
   }
 

@@ -42,6 +42,10 @@ final class Player {
     return path;
   }
 
+  User getUser() {
+    return user;
+  }
+
   /** Prepares for the pictures of another feed, or of none. */
   void restart(boolean hasFeed) {
     needsKeyframe = true;

@@ -119,7 +119,7 @@ final class RtspConnection extends SimpleChannelInboundHandler<HttpRequest> {
     User requester = authenticate(request, response);
     idleDeadlineUs = DeviceClock.getLocalTimeUs() + IDLE_TIMEOUT_US;
     switch (method) {
-      case "DESCRIBE" -> describeStream(request, response);
+      case "DESCRIBE" -> describeStream(request, response, requester);
       case "SETUP" -> setUpSession(request, response, requester);
       case "PLAY" -> hub.addPlayer(getPlayer(request));
       case "PAUSE" -> hub.removePlayer(getPlayer(request));
@@ -149,17 +149,18 @@ final class RtspConnection extends SimpleChannelInboundHandler<HttpRequest> {
     return user;
   }
 
-  private StreamPath resolvePath(HttpRequest request) throws RtspException {
+  private StreamPath resolvePath(HttpRequest request, User requester) throws RtspException {
     StreamPath path = StreamPath.parse(request.uri());
     if (path == null) {
       throw new RtspException(404, "The paths are /device/ID and /emergency/N");
     }
-    hub.checkPath(path);
+    hub.checkPath(path, requester);
     return path;
   }
 
-  private void describeStream(HttpRequest request, FullHttpResponse response) throws RtspException {
-    StreamPath path = resolvePath(request);
+  private void describeStream(HttpRequest request, FullHttpResponse response, User requester)
+      throws RtspException {
+    StreamPath path = resolvePath(request, requester);
     int payloadType = Packetizer.getPayloadType(path.codec());
     String description =
         String.join(
@@ -189,7 +190,7 @@ final class RtspConnection extends SimpleChannelInboundHandler<HttpRequest> {
 
   private void setUpSession(HttpRequest request, FullHttpResponse response, User requester)
       throws RtspException {
-    StreamPath path = resolvePath(request);
+    StreamPath path = resolvePath(request, requester);
     String transport = request.headers().get("Transport", "");
     if (!transport.contains("RTP/AVP/TCP")) {
       throw new RtspException(461, "Unsupported Transport: use TCP");

@@ -128,7 +128,7 @@ public final class RtspConnector implements Connector {
   @Override
   public List<Finding> examine(NodeSettings node) {
     List<Finding> findings = new ArrayList<>();
-    findings.add(NodeChecks.examineScreen("rtsp", node));
+    findings.add(NodeChecks.examineViewer("rtsp", node));
     findings.add(examineAddress());
     if (settings.maxTranscoderCount() > 0) {
       findings.add(FfmpegProcess.examineEncoder("rtsp: ffmpeg", Transcoder.OUTPUT_ARGUMENTS));

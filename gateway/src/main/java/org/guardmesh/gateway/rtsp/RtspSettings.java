@@ -15,8 +15,15 @@ public record RtspSettings(
     int maxTranscoderCount) {
   private static final int MIN_PASSWORD_LENGTH = 8;
 
+  /** What a user may play. */
+  enum Access {
+    ALL,
+    /** Only the devices that have an open alert in a shared incident. */
+    SHARED
+  }
+
   /** An account of a video system. */
-  record User(String name, String password) {
+  record User(String name, String password, Access access) {
     @Override
     public String toString() {
       return name;
@@ -41,7 +48,11 @@ public record RtspSettings(
   }
 
   private static User addUser(YamlMapping item, Map<String, User> users) {
-    User user = new User(item.getString("name"), item.getString("password"));
+    User user =
+        new User(
+            item.getString("name"),
+            item.getString("password"),
+            item.has("access") ? item.getEnum("access", Access.class) : Access.ALL);
     if (!user.name().matches("[A-Za-z0-9._-]{1,64}")) {
       throw item.createError("name", "expected 1 to 64 letters, digits, '.', '_' or '-'");
     }

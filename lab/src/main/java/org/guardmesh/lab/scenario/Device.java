@@ -12,7 +12,11 @@ import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Point;
 import org.guardmesh.emulator.Station;
 
-/** One row of a scenario's device file. */
+/**
+ * One row of a scenario's device file.
+ *
+ * @param isObserver is kept for the files that are written; a run treats the device as a screen
+ */
 public record Device(
     int id,
     String name,
@@ -21,9 +25,23 @@ public record Device(
     double yM,
     Elevation elevation,
     boolean hasRadio,
-    List<String> talkgroups) {
+    List<String> talkgroups,
+    boolean isObserver) {
   /** The walk that takes as long as the stairs between two levels. */
   private static final double LEVEL_LENGTH_M = 25;
+
+  /** Creates a device that is not an observer. */
+  public Device(
+      int id,
+      String name,
+      Role role,
+      double xM,
+      double yM,
+      Elevation elevation,
+      boolean hasRadio,
+      List<String> talkgroups) {
+    this(id, name, role, xM, yM, elevation, hasRadio, talkgroups, false);
+  }
 
   /** Creates a device on the ground level. */
   public Device(

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.emulator.Elevation;
 import org.guardmesh.emulator.Wall;
 import org.guardmesh.node.enrollment.LevelColumns;
@@ -136,7 +137,9 @@ public final class ScenarioWriter {
     return List.of(
         device.id(),
         device.name(),
-        device.role().name().toLowerCase(Locale.ROOT),
+        device.isObserver()
+            ? Member.OBSERVER_ROLE_NAME
+            : device.role().name().toLowerCase(Locale.ROOT),
         device.xM(),
         device.yM(),
         device.hasRadio(),

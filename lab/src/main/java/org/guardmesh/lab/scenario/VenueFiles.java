@@ -54,6 +54,7 @@ public final class VenueFiles {
         member.post().yM(),
         new Elevation(member.post().level(), row.heightM()),
         row.hasRadio(),
-        member.talkgroups());
+        member.talkgroups(),
+        member.isObserver());
   }
 }

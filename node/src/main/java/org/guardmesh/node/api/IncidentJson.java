@@ -43,6 +43,7 @@ public final class IncidentJson {
         "unacknowledged", List.copyOf(incident.unacknowledgedIds()),
         "owner", formatChange(incident.owner()),
         "outcome", formatChange(incident.outcome()),
+        "share", formatChange(incident.isOpen() ? incident.share() : null),
         "notes", incident.notes().stream().map(IncidentJson::formatChange).toList(),
         "dispatches", incident.dispatches().stream().map(Entry::id).toList(),
         "responders", incident.responders().stream().map(IncidentJson::formatResponder).toList());

@@ -47,6 +47,7 @@ final class RosterJson {
         Json.createObject(
             "device_name", member.name(),
             "role", member.role(),
+            "observer", member.isObserver(),
             "post", AlertJson.formatPoint(member.post()),
             "talkgroups", directory.getTalkgroups(member.id()),
             "suspended", directory.isSuspended(member.id())));

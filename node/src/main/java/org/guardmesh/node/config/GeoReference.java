@@ -18,6 +18,9 @@ public record GeoReference(double latitudeDeg, double longitudeDeg, double beari
   private static final double EQUATORIAL_RADIUS_M = 6_378_137;
   private static final double ECCENTRICITY_SQUARED = 6.694_379_990_14e-3;
 
+  /** A point on WGS 84. */
+  public record Fix(double latitudeDeg, double longitudeDeg) {}
+
   /** Returns null unless {@code text} has the {@link #SYNTAX}. */
   public static @Nullable GeoReference parse(String text) {
     double[] values = NumberLists.parse(text);
@@ -49,16 +52,35 @@ public record GeoReference(double latitudeDeg, double longitudeDeg, double beari
 
   /** Projects a fix with the ellipsoid's curvature at the origin, which suits a few kilometres. */
   public Position project(double fixLatitudeDeg, double fixLongitudeDeg) {
-    double latitude = Math.toRadians(latitudeDeg);
-    double curvatureTerm = 1 - ECCENTRICITY_SQUARED * Math.pow(Math.sin(latitude), 2);
-    double primeVerticalRadiusM = EQUATORIAL_RADIUS_M / Math.sqrt(curvatureTerm);
-    double meridianRadiusM = primeVerticalRadiusM * (1 - ECCENTRICITY_SQUARED) / curvatureTerm;
-    double eastDeg = Math.IEEEremainder(fixLongitudeDeg - longitudeDeg, 360);
-    double eastM = Math.toRadians(eastDeg) * primeVerticalRadiusM * Math.cos(latitude);
-    double northM = Math.toRadians(fixLatitudeDeg - latitudeDeg) * meridianRadiusM;
+    double eastM = Math.IEEEremainder(fixLongitudeDeg - longitudeDeg, 360) * getEastMPerDeg();
+    double northM = (fixLatitudeDeg - latitudeDeg) * getNorthMPerDeg();
     double bearing = Math.toRadians(bearingDeg);
     return new Position(
         eastM * Math.cos(bearing) - northM * Math.sin(bearing),
         eastM * Math.sin(bearing) + northM * Math.cos(bearing));
+  }
+
+  /** Reverses {@link #project}. */
+  public Fix unproject(Position position) {
+    double bearing = Math.toRadians(bearingDeg);
+    double eastM = position.xM() * Math.cos(bearing) + position.yM() * Math.sin(bearing);
+    double northM = position.yM() * Math.cos(bearing) - position.xM() * Math.sin(bearing);
+    return new Fix(
+        latitudeDeg + northM / getNorthMPerDeg(),
+        Math.IEEEremainder(longitudeDeg + eastM / getEastMPerDeg(), 360));
+  }
+
+  private double getEastMPerDeg() {
+    double primeVerticalRadiusM = EQUATORIAL_RADIUS_M / Math.sqrt(getCurvatureTerm());
+    return Math.toRadians(primeVerticalRadiusM * Math.cos(Math.toRadians(latitudeDeg)));
+  }
+
+  private double getNorthMPerDeg() {
+    return Math.toRadians(
+        EQUATORIAL_RADIUS_M * (1 - ECCENTRICITY_SQUARED) / Math.pow(getCurvatureTerm(), 1.5));
+  }
+
+  private double getCurvatureTerm() {
+    return 1 - ECCENTRICITY_SQUARED * Math.pow(Math.sin(Math.toRadians(latitudeDeg)), 2);
   }
 }

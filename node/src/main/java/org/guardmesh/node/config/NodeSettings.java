@@ -2,6 +2,7 @@ package org.guardmesh.node.config;
 
 import java.nio.file.Path;
 import java.util.Locale;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.service.footage.FootageService;
 import org.guardmesh.node.input.InputException;
@@ -50,6 +51,15 @@ public record NodeSettings(
   /** Returns the directory that replaces {@link #updatesDirectory} if that is not writable. */
   public Path getFallbackUpdatesDirectory() {
     return credentialsFile.resolveSibling("updates");
+  }
+
+  /** Rejects settings that the enrolled {@code member} may not have. */
+  public void checkMember(Member member) {
+    if (member.isObserver() && recorder != null) {
+      throw new InputException(
+          credentialsFile + " is enrolled as an observer, which may not set record");
+    }
+    checkRole(member.role());
   }
 
   /** Rejects settings that belong to another role than the enrolled {@code role}. */

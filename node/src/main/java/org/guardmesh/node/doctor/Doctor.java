@@ -138,7 +138,7 @@ public final class Doctor {
     Member member = credentials.getMember();
     deviceCount = credentials.getRoster().listMembers().size();
     owner = DataOwner.formatOwner(credentials);
-    settings.checkRole(member.role());
+    settings.checkMember(member);
     if (hasStoredRevocation(credentials)) {
       throw new InputException("device " + member.id() + " is revoked; enroll it under a new ID");
     }
@@ -149,7 +149,7 @@ public final class Doctor {
             .formatted(
                 member.id(),
                 member.name(),
-                member.role().name().toLowerCase(Locale.ROOT),
+                member.getRoleName(),
                 credentials.getRoster().getVenueId()));
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
       addFinding(Verdict.WARN, name, "every user can read " + file + "; run chmod 600 on it");

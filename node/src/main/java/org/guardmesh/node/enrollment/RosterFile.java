@@ -64,15 +64,27 @@ public final class RosterFile {
     return rows;
   }
 
+  /** The values of the column {@code role}. */
+  private enum RoleName {
+    GUARD,
+    SCREEN,
+    RELAY,
+    REPEATER,
+    WIRED_RADIO,
+    OBSERVER
+  }
+
   private static Member parseMember(CsvTable.Row row, int level, List<String> talkgroups) {
+    RoleName name = row.getEnum("role", RoleName.class);
     return new Member(
         row.getInt("id", 1, Member.MAX_ID),
         row.getString("name"),
-        row.getEnum("role", Role.class),
+        name == RoleName.OBSERVER ? Role.SCREEN : Role.valueOf(name.name()),
         new Position(
             row.getDouble("x_m", -MAX_COORDINATE_M, MAX_COORDINATE_M),
             row.getDouble("y_m", -MAX_COORDINATE_M, MAX_COORDINATE_M),
             level),
-        talkgroups);
+        talkgroups,
+        name == RoleName.OBSERVER);
   }
 }

@@ -80,6 +80,19 @@ class IncidentEvidenceTest extends ScriptedRecordingTestBase {
         .containsExactly("dispatch", "on_scene", "own", "outcome");
   }
 
+  @Test
+  void summaryHasTheStartAndTheEndOfAShare() throws IOException {
+    recordCount = 12;
+    startRun(12_000);
+    addRecordAt(8, 0, "incident", "", "share/20", firstId, "Supervisor");
+    addRecordAt(8, 0, "incident", "", "unshare/21", firstId, "The incident was closed.");
+    writeSegment(21_000);
+
+    assertThat(summarizeAll().incidentGroups().get(0).events())
+        .extracting(event -> event.type() + ": " + event.text())
+        .endsWith("share: Supervisor", "unshare: The incident was closed.");
+  }
+
   private String addRecordAt(
       int sender,
       double xM,

@@ -57,6 +57,7 @@ class RtspServerTest {
                   max_transcoders: 1
                   users:
                     - {name: vms, password: %s}
+                    - {name: police, password: police-password, access: shared}
                 """
                     .formatted(port, PASSWORD)));
     gateway.start();
@@ -191,6 +192,27 @@ class RtspServerTest {
 
     client.waitUntilClosed();
     waitForStatus("/device/1", "403");
+  }
+
+  @Test
+  @Tag("gate")
+  void userWithSharedAccessPlaysOnlyWhileTheIncidentIsShared() throws Exception {
+    startCamera(1, "h264", PATTERN);
+    String id = raiseEmergency(1);
+    SocketClient screen = nodes.connect(SCREEN_ID);
+    RtspClient police = register(new RtspClient(port, "police", "police-password"));
+    assertThat(police.request("DESCRIBE", "/device/1")).startsWith("403");
+
+    screen.call("submit_alert", "kind", "incident", "type", "share", "subject", id);
+    Waits.waitUntil(
+        "it is shared", () -> police.request("DESCRIBE", "/device/1").startsWith("200"));
+    assertThat(police.request("DESCRIBE", "/device/2")).startsWith("403");
+    assertThat(police.request("DESCRIBE", "/emergency/1")).startsWith("403");
+    assertThat(police.play("/device/1")).isEqualTo("200 OK");
+    police.readVideo();
+    screen.call("submit_alert", "kind", "incident", "type", "unshare", "subject", id);
+
+    police.waitUntilClosed();
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.guardmesh.core.routing.gradient;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.crypto.Roster;
@@ -47,8 +48,13 @@ public final class LanMembers {
 
   /** Returns how many screens with a lower ID than this node's have a two-way LAN link to it. */
   public long countLowerScreens() {
+    return countLowerScreens(id -> true);
+  }
+
+  /** Returns how many of those meet {@code condition}. */
+  public long countLowerScreens(IntPredicate condition) {
     return listEnrolledIds(Role.SCREEN).stream()
-        .filter(id -> id < context.getDeviceId() && hasTwoWayLink(id))
+        .filter(id -> id < context.getDeviceId() && hasTwoWayLink(id) && condition.test(id))
         .count();
   }
 

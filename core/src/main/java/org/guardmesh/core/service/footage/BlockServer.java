@@ -48,7 +48,8 @@ final class BlockServer {
   void onRequest(int peer, BlockRequest request) {
     ObjectKey key = request.key();
     cacheTimer.scheduleAt(context.getNowUs() + CACHE_TIMEOUT_US);
-    if (!(key instanceof ObjectKey.Photo) && !(keyring.isCommand(peer) && keyring.mayWatch(peer))) {
+    if (!(key instanceof ObjectKey.Photo)
+        && !(keyring.hasAuthority(peer) && keyring.mayWatch(peer))) {
       sendBlocks(peer, request, null);
     } else if (cache.containsKey(key)) {
       sendBlocks(peer, request, cache.get(key));

@@ -63,7 +63,7 @@ final class RecorderTable {
   }
 
   void onAnnouncement(int recorder, RecorderAnnouncement announcement, boolean isOnLan) {
-    if (keyring.isCommand(recorder)) {
+    if (keyring.hasAuthority(recorder)) {
       long nowUs = context.getNowUs();
       long intervalUs =
           isOnLan ? RecorderAnnouncer.LAN_INTERVAL_US : RecorderAnnouncer.MAX_FLOOD_INTERVAL_US;
@@ -101,7 +101,7 @@ final class RecorderTable {
     Map<Integer, RecorderStatus> statuses = new TreeMap<>();
     entries.forEach(
         (recorder, entry) -> {
-          if (keyring.isCommand(recorder)) {
+          if (keyring.hasAuthority(recorder)) {
             statuses.put(
                 recorder,
                 context.getNowUs() < entry.expiryUs

@@ -118,7 +118,7 @@ final class Uploader {
   }
 
   private void onFootageRequest(int recorder, FootageRequest request) {
-    if (keyring.isCommand(recorder) && keyring.mayWatch(recorder)) {
+    if (keyring.hasAuthority(recorder) && keyring.mayWatch(recorder)) {
       for (StoredClip clip :
           store.selectWithDependencies(
               each -> request.overlaps(store.getAgeUs(each), getEndAgeUs(each)))) {
@@ -147,7 +147,7 @@ final class Uploader {
 
   private void onRejection(int recorder, ClipRejection rejection) {
     StoredClip clip = store.findClip(rejection.id());
-    if (clip != null && keyring.isCommand(recorder)) {
+    if (clip != null && keyring.hasAuthority(recorder)) {
       clip.readFailureCount++;
       clip.nextOfferUs = context.getNowUs() + REJECTION_BACKOFF_US;
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts oldest first; never empty
  * @param openIds of the alerts and dispatches that are not resolved
  * @param unacknowledgedIds of the open emergencies that no screen has acknowledged
+ * @param share the record that shares it, until one ends that
  * @param notes including each outcome that was recorded before a further alert joined
  * @param changes every record of the kind {@code INCIDENT} that applies to it
  */
@@ -23,6 +24,7 @@ public record Incident(
     Set<String> unacknowledgedIds,
     @Nullable Entry owner,
     @Nullable Entry outcome,
+    @Nullable Entry share,
     List<Entry> notes,
     List<Entry> dispatches,
     List<Responder> responders,

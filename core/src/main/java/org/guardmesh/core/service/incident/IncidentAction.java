@@ -20,6 +20,9 @@ public enum IncidentAction {
   RELEASE,
   NOTE,
   OUTCOME,
+  /** Lets gateways send the incident outside the venue. The text names the operator. */
+  SHARE,
+  UNSHARE,
   /** A guard's answer. Its subject is an alert, or a dispatch. */
   ON_WAY,
   ON_SCENE,

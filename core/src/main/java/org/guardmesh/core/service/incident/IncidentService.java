@@ -19,7 +19,7 @@ import org.guardmesh.core.service.alert.record.RecordId;
 
 /**
  * Checks the drafts that change incidents. It keeps an {@link IncidentTable} of the alert log, and
- * on a screen ends the dispatches of closed incidents. It sends no message of its own.
+ * on a screen ends the dispatches and shares of closed incidents. It sends no message of its own.
  */
 public final class IncidentService {
   private static final long POLL_INTERVAL_US = 500_000;
@@ -40,6 +40,7 @@ public final class IncidentService {
 
   private static final int TAKEOVER_STEP_COUNT = 64;
   private static final String ENDING_TYPE = "incident_closed";
+  private static final String SHARE_ENDING_TEXT = "The incident was closed.";
 
   private final NodeContext context;
   private final AlertService alerts;
@@ -52,7 +53,7 @@ public final class IncidentService {
   /** A resubmitted draft must be stored with the same content. */
   private final Map<Long, String> typesByRequestId = new HashMap<>();
 
-  /** When this screen ends each open dispatch of a closed incident. */
+  /** When this screen ends each open dispatch and share of a closed incident. */
   private Map<String, Long> endTimesUsById = new HashMap<>();
 
   private IncidentTable table = new IncidentTable();
@@ -147,7 +148,7 @@ public final class IncidentService {
     readPage();
     scheduleRead();
     if (isScreen && isCurrent()) {
-      endDispatches();
+      endClosedIncidents();
     }
   }
 
@@ -213,33 +214,48 @@ public final class IncidentService {
         && recordId.sequence() <= readSequences.getOrDefault(recordId.chain(), 0);
   }
 
-  private void endDispatches() {
-    long nowUs = context.getNowUs();
+  /** Without an end of its share, a further emergency would reopen an incident as shared. */
+  private void endClosedIncidents() {
     Map<String, Long> nextEndTimesUs = new HashMap<>();
     for (Incident incident : table.listIncidents()) {
+      if (incident.isOpen()) {
+        continue;
+      }
       for (Entry dispatch : incident.dispatches()) {
-        if (incident.openIds().contains(dispatch.id()) && !incident.isOpen()) {
-          long endUs = endTimesUsById.getOrDefault(dispatch.id(), nowUs + getEndDelayUs(dispatch));
-          nextEndTimesUs.put(dispatch.id(), nowUs >= endUs ? endDispatch(dispatch) : endUs);
+        if (incident.openIds().contains(dispatch.id())) {
+          Draft end = new Draft(Kind.RESOLVE, ENDING_TYPE, false, "", dispatch.id(), null, 0);
+          nextEndTimesUs.put(dispatch.id(), endIfDue(dispatch, end));
         }
+      }
+      Entry share = incident.share();
+      if (share != null) {
+        String type = IncidentAction.UNSHARE.getLabel();
+        Draft end =
+            new Draft(Kind.INCIDENT, type, false, SHARE_ENDING_TEXT, incident.getId(), null, 0);
+        nextEndTimesUs.put(share.id(), endIfDue(share, end));
       }
     }
     endTimesUsById = nextEndTimesUs;
   }
 
-  private long getEndDelayUs(Entry dispatch) {
-    return dispatch.sender() == context.getDeviceId()
+  private long getEndDelayUs(Entry entry) {
+    return entry.sender() == context.getDeviceId()
         ? 0
         : TAKEOVER_DELAY_US + context.getDeviceId() % TAKEOVER_STEP_COUNT * TAKEOVER_STEP_US;
   }
 
-  /** Returns the time of the next attempt. */
-  private long endDispatch(Entry dispatch) {
+  /** Submits {@code end} if it is this screen's turn, and returns the time of the next attempt. */
+  private long endIfDue(Entry entry, Draft end) {
+    long nowUs = context.getNowUs();
+    long endUs = endTimesUsById.getOrDefault(entry.id(), nowUs + getEndDelayUs(entry));
+    if (nowUs < endUs) {
+      return endUs;
+    }
     try {
-      alerts.submitAlert(new Draft(Kind.RESOLVE, ENDING_TYPE, false, "", dispatch.id(), null, 0));
+      alerts.submitAlert(prepareDraft(end));
       return Timer.NEVER;
     } catch (RefusedException refusal) {
-      return context.getNowUs() + TAKEOVER_DELAY_US;
+      return nowUs + TAKEOVER_DELAY_US;
     }
   }
 }

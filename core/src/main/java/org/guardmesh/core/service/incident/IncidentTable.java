@@ -234,12 +234,15 @@ public final class IncidentTable {
     }
     Entry owner = null;
     Entry outcome = null;
+    Entry share = null;
     List<Entry> notes = new ArrayList<>();
     List<Entry> answers = new ArrayList<>();
     for (Entry change : group.changes) {
       IncidentAction action = findAction(change);
       if (action == IncidentAction.OWN || action == IncidentAction.RELEASE) {
         owner = action == IncidentAction.OWN ? change : null;
+      } else if (action == IncidentAction.SHARE || action == IncidentAction.UNSHARE) {
+        share = action == IncidentAction.SHARE ? change : null;
       } else if (action == IncidentAction.OUTCOME
           && IncidentAction.parseAlertCount(change.content()) >= group.alerts.size()) {
         outcome = change;
@@ -255,6 +258,7 @@ public final class IncidentTable {
         unacknowledgedIds,
         owner,
         outcome,
+        share,
         notes,
         group.dispatches,
         Responders.listResponders(group.dispatches, answers, openIds, emergencyTimesMsByKey),

@@ -135,6 +135,7 @@ public final class OrderPhotoService {
     if (context.getConfig().role() != Role.SCREEN) {
       throw new RefusedException("forbidden", "only a screen can add a photo for an order");
     }
+    directory.checkNotObserver(context.getDeviceId(), "add a photo for an order");
     directory.checkNotSuspended(context.getDeviceId());
     FootageService.checkPhoto(photo);
     JpegStructure.checkFile(photo);

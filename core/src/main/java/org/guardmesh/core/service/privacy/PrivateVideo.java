@@ -73,6 +73,7 @@ public final class PrivateVideo implements VideoApi, VideoApi.Listener {
   @Override
   public void startPublishing(String codec) throws RefusedException {
     directory.checkNotSuspended(context.getDeviceId());
+    directory.checkNotObserver(context.getDeviceId(), "publish video");
     mesh.startPublishing(codec);
     if (directory.isVideoRestricted()) {
       encryptor.prepareKey(KeyName.VIDEO);

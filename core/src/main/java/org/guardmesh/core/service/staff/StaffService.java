@@ -213,6 +213,7 @@ public final class StaffService {
   }
 
   private void checkCommand(Set<Integer> guardIds) throws RefusedException {
+    keyring.getDirectory().checkNotObserver(deviceId, "move or suspend a guard");
     if (!keyring.isCommand(deviceId)) {
       throw new RefusedException("forbidden", "only a screen can move or suspend a guard");
     }

@@ -2,6 +2,7 @@ package org.guardmesh.core.service.video;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.guardmesh.core.airtime.FlowClass;
 import org.guardmesh.core.crypto.Keyring;
 import org.guardmesh.core.link.TrafficClass;
 import org.guardmesh.core.platform.NodeContext;
@@ -192,8 +193,11 @@ final class Camera {
     if (!keyring.isCommand(origin)) {
       return;
     }
-    if (publisher != null) {
+    if (publisher != null && keyring.hasAuthority(origin)) {
       publisher.onDemand(demand);
+    } else if (publisher != null && publisher.getStream().getFlowClass() != FlowClass.PINNED_BASE) {
+      // An observer's demand neither makes nor ends a pin.
+      publisher.onDemand(new Demand(demand.isPushed(), false));
     }
     Refusal refusal = demand.isPushed() ? getRefusal(origin) : Refusal.NONE;
     // The announcements tell command of a lack of airtime.

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.guardmesh.core.crypto.Keyring;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.link.LinkLayer;
 import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.link.TrafficClass;
@@ -111,12 +112,17 @@ final class CommandPost {
     if (keyring.isCommand(sender.getId())) {
       long nowUs = context.getNowUs();
       // A screen that does not hear this one lacks its interests, and may have no route.
-      if (sender.getId() < context.getDeviceId()
+      if (getPrecedence(sender.getId()) < getPrecedence(context.getDeviceId())
           && gradient.getLanMembers().hasTwoWayLink(sender.getId())) {
         lowerScreenUs = nowUs;
       }
       addInterests(interest.sources(), nowUs);
     }
+  }
+
+  /** An observer follows every other screen, because sources do not take pins from it. */
+  private int getPrecedence(int deviceId) {
+    return keyring.getDirectory().isObserver(deviceId) ? deviceId + Member.MAX_ID : deviceId;
   }
 
   private void addInterests(int[] sources, long nowUs) {

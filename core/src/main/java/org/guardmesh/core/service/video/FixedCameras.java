@@ -97,7 +97,7 @@ final class FixedCameras implements FixedCameraApi {
       throws RefusedException {
     Map<Integer, FixedCamera> camerasBySource = new TreeMap<>();
     for (FixedCamera camera : cameras) {
-      if (!keyring.isCommand(context.getDeviceId())) {
+      if (!keyring.hasAuthority(context.getDeviceId())) {
         throw new RefusedException("forbidden", "only a screen can publish fixed cameras");
       }
       Announcement.checkLabel("codec", newCodec);
@@ -197,7 +197,7 @@ final class FixedCameras implements FixedCameraApi {
   }
 
   private void onOffer(Neighbor sender, CameraOffer offer) {
-    if (keyring.isCommand(sender.getId()) && keyring.isCommand(context.getDeviceId())) {
+    if (keyring.hasAuthority(sender.getId()) && keyring.isCommand(context.getDeviceId())) {
       int source = FeedId.create(sender.getId(), offer.number());
       remoteBySource.put(
           source,

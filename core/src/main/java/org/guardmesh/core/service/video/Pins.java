@@ -104,6 +104,7 @@ final class Pins {
 
   void setPinned(int source, boolean isPinned, Storage.Completion completion)
       throws RefusedException {
+    keyring.getDirectory().checkNotObserver(context.getDeviceId(), "pin a feed");
     if (!keyring.isCommand(context.getDeviceId())) {
       throw new RefusedException("forbidden", "a revoked screen cannot pin a feed");
     }
@@ -209,6 +210,10 @@ final class Pins {
   }
 
   private void sendList() {
+    if (keyring.getDirectory().isObserver(context.getDeviceId())) {
+      staleSources.clear();
+      return;
+    }
     for (PinTable part : table.listParts(staleSources)) {
       PinList current =
           PinList.create(keyring, clock.getCommandTimeMs(), !clock.hasReading(), part);

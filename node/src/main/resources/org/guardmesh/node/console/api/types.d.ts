@@ -20,6 +20,7 @@ export interface Device {
   id: number;
   name: string;
   role: "guard" | "screen" | "relay" | "repeater" | "wired_radio";
+  observer?: boolean;
   post: Point;
   talkgroups: string[];
   zone: string;
@@ -120,6 +121,7 @@ export interface IncidentRecord {
   alerts: string[];
   owner: IncidentChange | null;
   outcome: IncidentChange | null;
+  share?: IncidentChange | null;
   notes: IncidentChange[];
   dispatches: string[];
   responders: Responder[];

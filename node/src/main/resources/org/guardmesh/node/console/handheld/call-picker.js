@@ -35,9 +35,10 @@ export function createCallPicker({ roster, device, requestRender }, call) {
       ? roster
           .listDevices()
           .filter(
-            ({ id, role, name, zone }) =>
+            ({ id, role, observer, name, zone }) =>
               id !== device.id &&
               (role === "guard" || role === "screen") &&
+              !observer &&
               matcher(createSearchText(name, zone)),
           )
       : [];

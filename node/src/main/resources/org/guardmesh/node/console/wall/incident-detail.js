@@ -88,6 +88,12 @@ export function createIncidentDetail(session, state) {
     ({ alert, targetId }) => targetId !== NO_TARGET && submitChange("merge", alert, targetId),
     () => ({ alert: shown.alert, targetId: mergeTarget.value }),
   );
+  bindHold(
+    getElement("share-incident"),
+    ({ alert, record }) =>
+      submitChange(record?.share ? "unshare" : "share", alert, getOperatorName()),
+    () => shown,
+  );
   bindTalkButton(session, talkButton, createTalkRequest);
   transmitter.on("change", render);
   voicePlayer.on("change", session.requestRender);
@@ -157,6 +163,13 @@ export function createIncidentDetail(session, state) {
     );
     setText(getElement("own-incident"), isOwner ? "Release" : record?.owner ? "Take over" : "Take");
     setNotice("outcome", record?.outcome && !incident ? `Outcome: ${record.outcome.text}` : "");
+    const share = record?.share;
+    setNotice(
+      "share-status",
+      share ? `${describeOwner(share)} released this incident to the police gateway` : "",
+    );
+    setText(getElement("share-incident"), share ? "Hold: stop sharing" : "Hold: share with police");
+    setVisible(getElement("share-incident"), alerts.length > 0);
     responderList.render(record?.responders.filter(({ active }) => active || !incident) ?? []);
     setVisible(talkButton, alerts.length > 0 && listActiveResponders(record).length > 0);
     renderTalkButton(talkButton, transmitter, "Hold: talk to responders");

@@ -48,6 +48,7 @@ export function renderIncident(session, state, row, incident) {
       talker ? `${roster.getName(talker.source)} speaks` : "",
       silentCount > 0 ? `${formatCount(silentCount, "guard")} not heard` : "",
       record?.owner ? `Owner: ${describeOwner(record.owner)}` : "",
+      record?.share ? "Shared" : "",
       ...(record ? countResponders(record) : []),
     ]
       .filter(Boolean)

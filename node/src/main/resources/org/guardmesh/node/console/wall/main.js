@@ -42,6 +42,9 @@ await startPage(RENDER_INTERVAL_MS, (session) => {
   const map = new VenueMap(session, state);
   const evidence = new EvidenceState(session);
   const photo = new PhotoView(session.connection);
+  const isObserver = Boolean(session.roster.findDevice(session.device.id)?.observer);
+  document.body.classList.toggle("observer", isObserver);
+  getElement("observer-notice").hidden = !isObserver;
   bindOperatorName();
   bindIncidentForm(session);
   bindShowDialog(session);

@@ -107,7 +107,15 @@ public final class AlertService implements AlertApi {
             listener,
             confirmationTable,
             outbox);
-    retention = new Retention(context, log, replicator, outbox, urgentAlerts);
+    retention =
+        new Retention(
+            context,
+            log,
+            replicator,
+            outbox,
+            urgentAlerts,
+            context.getConfig().role() == Role.SCREEN
+                && !keyring.getDirectory().isObserver(context.getDeviceId()));
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
     boolean isScreen = context.getConfig().role() == Role.SCREEN;
     Witness witness =
@@ -206,6 +214,7 @@ public final class AlertService implements AlertApi {
       return firstId;
     }
     directory.checkNotSuspended(context.getDeviceId());
+    directory.checkNotObserver(context.getDeviceId(), "submit alerts, orders or their replies");
     Role role = context.getConfig().role();
     RecordPolicy.checkDraft(role, context.getDeviceId(), submitted);
     Draft draft = OrderSubject.resolveSubject(draftLocator.apply(submitted), directory);

@@ -71,12 +71,14 @@ final class ConfirmationPublisher {
   }
 
   void collect(OrderConfirmation confirmation) {
-    if (context.getConfig().role() != Role.SCREEN || !table.isOrder(confirmation.order())) {
+    if (context.getConfig().role() != Role.SCREEN
+        || keyring.getDirectory().isObserver(context.getDeviceId())
+        || !table.isOrder(confirmation.order())) {
       return;
     }
     WireWriter identity = new WireWriter();
     confirmation.author().encode(identity);
-    long dueUs = context.getNowUs() + lan.countLowerScreens() * RANK_DELAY_US;
+    long dueUs = context.getNowUs() + lan.countLowerScreens(keyring::hasAuthority) * RANK_DELAY_US;
     arrivalsByOrder
         .computeIfAbsent(confirmation.order(), id -> new LinkedHashMap<>())
         .merge(

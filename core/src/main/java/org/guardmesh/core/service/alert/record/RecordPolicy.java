@@ -3,6 +3,7 @@ package org.guardmesh.core.service.alert.record;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.Set;
+import org.guardmesh.core.crypto.Member;
 import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
@@ -21,15 +22,17 @@ public final class RecordPolicy {
 
   private RecordPolicy() {}
 
-  public static boolean isPermitted(Role role, AlertRecord record) {
-    if (role != Role.GUARD) {
-      return role == Role.SCREEN;
+  public static boolean isPermitted(Member author, AlertRecord record) {
+    if (author.hasAuthority() || !author.role().isAttended()) {
+      return author.hasAuthority();
     }
     if (record.getKind() == null) {
       return !record.isExpiry();
     }
+    // An observer's node raises an alert if it finds its credentials cloned.
     return record.getKind() == Kind.ALERT
-        || isPermittedForGuard(record.getId().getSender(), record.decodeContent().draft());
+        || (!author.isObserver()
+            && isPermittedForGuard(author.id(), record.decodeContent().draft()));
   }
 
   /** Checks the fields of a client's draft, and that its device may submit it. */

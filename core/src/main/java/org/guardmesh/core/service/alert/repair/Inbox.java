@@ -167,7 +167,7 @@ final class Inbox implements SegmentRecovery.Importer {
       if (author == null
           || !(isChained || keyring.verify(AlertRecord.PURPOSE, record.getSigned()))) {
         counters.increment(AlertCounter.ALERT_DROPPED_SIGNATURE);
-      } else if (!RecordPolicy.isPermitted(author.role(), record)) {
+      } else if (!RecordPolicy.isPermitted(author, record)) {
         counters.increment(AlertCounter.ALERT_DROPPED_ROLE);
       } else {
         selected.add(record);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.guardmesh.core.platform.NodeContext;
-import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.platform.Timer;
 import org.guardmesh.core.service.alert.log.AlertLog;
 import org.guardmesh.core.service.alert.log.LogEntry;
@@ -42,6 +41,7 @@ public final class Retention {
   private final UrgentAlerts urgentAlerts;
   private final Timer timer;
   private long checkedMatchCount;
+  private final boolean mayExpire;
   private long periodS = DEFAULT_PERIOD_S;
 
   public Retention(
@@ -49,7 +49,9 @@ public final class Retention {
       AlertLog log,
       Replicator replicator,
       Outbox outbox,
-      UrgentAlerts urgentAlerts) {
+      UrgentAlerts urgentAlerts,
+      boolean mayExpire) {
+    this.mayExpire = mayExpire;
     this.context = context;
     this.log = log;
     this.replicator = replicator;
@@ -71,7 +73,7 @@ public final class Retention {
   private void onTimer() {
     scheduleCheck();
     log.compactIfNeeded();
-    if (context.getConfig().role() == Role.SCREEN && !log.getEntries().isEmpty()) {
+    if (mayExpire && !log.getEntries().isEmpty()) {
       log.saveRunClock();
       // An isolated screen may hold the only copy of its own orders.
       if (replicator.getMatchCount() > checkedMatchCount) {
