@@ -45,6 +45,13 @@ Netty has the RTSP codec, and the node has the packetizers, so MediaMTX as a req
     -frames 2 -r 5 -g 1 -qp 34 -profile:v baseline -bsf:v filter_units=remove_types=6 no-video.h264
   ```
 
+## Found by an independent test
+
+- Routine streams held every transcoder while an emergency path showed "No video". Transcoders now follow a rank.
+- A transcoder that hung was never replaced. It now has a timeout.
+- The YAML parser's errors quoted a password that a missing space or a comma had turned into a key. The gateway's file is now read in a mode that quotes no such text.
+- A camera that stopped answering was reported as too large, because ffmpeg releases its last frames at its timeout, and they are late.
+
 ## Not done
 
 Audio, RTSP over TLS or UDP, ONVIF discovery, and pins or stills of fixed cameras. No scenario action publishes a fixed camera, so its fan-out is tested on a chain of nodes, and not in a simulated crowd.

@@ -1,5 +1,6 @@
 package org.guardmesh.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,11 +42,12 @@ final class DoctorCommand implements Callable<Integer> {
   @Mixin private JsonOption output = new JsonOption();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     List<Doctor.Finding> findings = new ArrayList<>();
     List<Gateway> gateways = new ArrayList<>();
     if (gatewayFile != null) {
       gateways.add(Gateway.read(gatewayFile));
+      Doctor.examineFileMode("gateway", gatewayFile).ifPresent(findings::add);
     }
     if (headsetFile != null) {
       gateways.add(Gateway.readHeadset(headsetFile));

@@ -58,7 +58,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Reads the configuration that docs/operating/gateway.md describes. */
   public static Gateway read(Path file) {
-    Gateway gateway = YamlMapping.readFile(file, root -> parse(file, root));
+    Gateway gateway = YamlMapping.readSecretFile(file, root -> parse(file, root));
     if (gateway.connectors.isEmpty()) {
       throw new InputException(
           file + ": expected at least one of " + String.join(", ", createParsers().keySet()));

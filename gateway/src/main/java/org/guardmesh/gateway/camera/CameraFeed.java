@@ -37,7 +37,7 @@ final class CameraFeed {
   private long retryIntervalUs = MIN_RETRY_US;
   private long retryUs = Long.MIN_VALUE;
   private long deadlineUs;
-  private boolean isBehind;
+  private int lateFrameCount;
   private long minOffsetUs;
   private long lastNumber = -1;
   private long lastBaseNumber;
@@ -87,9 +87,10 @@ final class CameraFeed {
       start(nowUs);
     } else if (ffmpeg != null && nowUs > deadlineUs) {
       fail(
-          isBehind
+          // ffmpeg also releases its last frames late when a camera stops answering.
+          lateFrameCount > CameraDecoder.FRAME_RATE
               ? "its video falls behind real time; it may be too large to decode, so use its substream"
-              : "it sends no video that can be decoded");
+              : "it does not answer, or sends no video that can be decoded");
     }
   }
 
@@ -103,7 +104,7 @@ final class CameraFeed {
   private void start(long nowUs) {
     deadlineUs = nowUs + START_TIMEOUT_US;
     minOffsetUs = Long.MAX_VALUE / 2;
-    isBehind = false;
+    lateFrameCount = 0;
     try {
       ffmpeg = CameraDecoder.start(settings, camera, loop, this::publishFrame, this::fail);
     } catch (IOException exception) {
@@ -125,8 +126,8 @@ final class CameraFeed {
     long timestampUs = frame.timestamp() * frameIntervalUs;
     minOffsetUs = Math.min(minOffsetUs + frameIntervalUs / DRIFT_DIVISOR, nowUs - timestampUs);
     long captureUs = timestampUs + minOffsetUs;
-    isBehind = nowUs - captureUs > MAX_DELAY_US;
-    if (!isBehind) {
+    lateFrameCount = nowUs - captureUs > MAX_DELAY_US ? lateFrameCount + 1 : 0;
+    if (lateFrameCount == 0) {
       deadlineUs = nowUs + STALL_TIMEOUT_US;
       retryIntervalUs = MIN_RETRY_US;
       setError("");

@@ -57,6 +57,10 @@ final class EmergencySlots {
     }
   }
 
+  boolean contains(int source) {
+    return findIndex(source) >= 0;
+  }
+
   private int findIndex(int source) {
     for (int index = 0; index < sources.length; index++) {
       if (sources[index] == source) {

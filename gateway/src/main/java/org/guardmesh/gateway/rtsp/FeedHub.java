@@ -22,9 +22,10 @@ import org.guardmesh.node.codec.VideoCodec;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.loop.Log;
 import org.guardmesh.node.rtp.Packetizer;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what each path shows, and connects the players to the node's feeds. */
-final class FeedHub implements NodeConnection.Listener {
+final class FeedHub implements NodeConnection.Listener, WatchedFeed.TranscoderLimit {
   /** The node's limit on one connection's watches. */
   static final int MAX_FEED_COUNT = 64;
 
@@ -35,9 +36,10 @@ final class FeedHub implements NodeConnection.Listener {
   private final NodeConnection connection;
   private final EmergencySlots slots;
   private final Placeholder placeholder = new Placeholder();
-  private final Map<Integer, WatchedFeed> feedsBySource = new HashMap<>();
+  private final Map<Integer, WatchedFeed> feedsBySource = new LinkedHashMap<>();
   private final Map<Player, Integer> sourcesByPlayer = new LinkedHashMap<>();
   private final Map<Integer, VideoCodec> liveCodecsBySource = new HashMap<>();
+  private final Set<Integer> emergencySources = new HashSet<>();
   private final Set<Integer> deviceIds = new HashSet<>();
 
   /** The senders of the open alerts of shared incidents. */
@@ -101,7 +103,7 @@ final class FeedHub implements NodeConnection.Listener {
     checkCapacity(path);
     Log.info("rtsp: playing " + player);
     sourcesByPlayer.put(player, EmergencySlots.NO_SOURCE);
-    player.restart(findSource(player) != EmergencySlots.NO_SOURCE);
+    player.restart(liveCodecsBySource.containsKey(findSource(player)));
     // The response to PLAY must precede the first packet.
     loop.execute(this::attachPlayers);
   }
@@ -121,7 +123,7 @@ final class FeedHub implements NodeConnection.Listener {
     if (codec != path.codec() && (path.codec() != VideoCodec.H264 || codec == VideoCodec.UNKNOWN)) {
       throw new RtspException(415, "The codec of device " + source + " is " + codec);
     }
-    if (codec != path.codec() && (feed == null || !feed.isTranscoding()) && !mayStartTranscoder()) {
+    if (codec != path.codec() && (feed == null || !feed.isTranscoding()) && !isAvailable(source)) {
       throw new RtspException(503, "max_transcoders is " + settings.maxTranscoderCount());
     }
   }
@@ -134,9 +136,40 @@ final class FeedHub implements NodeConnection.Listener {
     }
   }
 
-  private boolean mayStartTranscoder() {
+  @Override
+  public boolean isAvailable(int source) {
+    return hasFreeTranscoder() || findYieldingFeed(source) != null;
+  }
+
+  @Override
+  public void reserveTranscoder(int source) {
+    WatchedFeed feed = hasFreeTranscoder() ? null : findYieldingFeed(source);
+    if (feed != null) {
+      feed.onTranscoderFailed("max_transcoders are running, and an emergency takes this one");
+    }
+  }
+
+  private boolean hasFreeTranscoder() {
     return feedsBySource.values().stream().filter(WatchedFeed::isTranscoding).count()
         < settings.maxTranscoderCount();
+  }
+
+  /** Returns the newest transcoded feed of the lowest rank, if that is below {@code source}'s. */
+  private @Nullable WatchedFeed findYieldingFeed(int source) {
+    WatchedFeed yielding = null;
+    int maxRank = getRank(source) - 1;
+    for (Map.Entry<Integer, WatchedFeed> entry : feedsBySource.entrySet()) {
+      if (entry.getValue().isTranscoding() && getRank(entry.getKey()) <= maxRank) {
+        maxRank = getRank(entry.getKey());
+        yielding = entry.getValue();
+      }
+    }
+    return yielding;
+  }
+
+  /** Returns 2 for a source on an emergency path, 1 for any other emergency, and otherwise 0. */
+  private int getRank(int source) {
+    return slots.contains(source) ? 2 : emergencySources.contains(source) ? 1 : 0;
   }
 
   private int findSource(Player player) {
@@ -152,12 +185,10 @@ final class FeedHub implements NodeConnection.Listener {
     for (Player player : movedPlayers) {
       int source = findSource(player);
       sourcesByPlayer.put(player, source);
-      player.restart(source != EmergencySlots.NO_SOURCE);
+      player.restart(liveCodecsBySource.containsKey(source));
       if (source != EmergencySlots.NO_SOURCE) {
         feedsBySource
-            .computeIfAbsent(
-                source,
-                unused -> new WatchedFeed(loop, connection, source, this::mayStartTranscoder))
+            .computeIfAbsent(source, unused -> new WatchedFeed(loop, connection, source, this))
             .addPlayer(player);
       }
     }
@@ -204,6 +235,8 @@ final class FeedHub implements NodeConnection.Listener {
       sendersByIncident.add(senders);
     }
     updateSharedSources(reply.path("result"));
+    emergencySources.clear();
+    sendersByIncident.forEach(emergencySources::addAll);
     slots.assignSources(sendersByIncident, liveCodecsBySource.keySet());
     attachPlayers();
   }

@@ -46,10 +46,10 @@ final class Player {
     return user;
   }
 
-  /** Prepares for the pictures of another feed, or of none. */
-  void restart(boolean hasFeed) {
+  /** Prepares for the pictures of another feed, or of none. Only a live one is waited for. */
+  void restart(boolean isLive) {
     needsKeyframe = true;
-    blankUs = DeviceClock.getLocalTimeUs() + (hasFeed ? VideoFrame.MAX_AGE_US : 0);
+    blankUs = DeviceClock.getLocalTimeUs() + (isLive ? VideoFrame.MAX_AGE_US : 0);
   }
 
   /** Returns whether a keyframe would start this player now. */

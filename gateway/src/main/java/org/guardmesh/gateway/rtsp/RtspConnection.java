@@ -72,7 +72,7 @@ final class RtspConnection extends SimpleChannelInboundHandler<HttpRequest> {
       idleDeadlineUs = nowUs + IDLE_TIMEOUT_US;
     }
     if (nowUs - writableUs > STALL_TIMEOUT_US) {
-      log.warn("rtsp: closed the connection of " + peer + ", which has not read for 10 s");
+      Log.warn("rtsp: closed the connection of " + peer + ", which has not read for 10 s");
       close();
     } else if (nowUs > idleDeadlineUs) {
       close();

@@ -9,6 +9,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.guardmesh.gateway.client.DeviceClock;
 import org.guardmesh.gateway.ffmpeg.FfmpegProcess;
 import org.guardmesh.node.codec.H264Units;
 import org.guardmesh.node.codec.Ivf;
@@ -27,6 +28,8 @@ final class Transcoder {
   private static final String INPUT_ARGUMENTS =
       "-analyzeduration 1 -probesize 32 -fpsprobesize 0 -threads 1 -copyts -f ivf -i pipe:0 ";
   private static final int MAX_QUEUED_FRAME_COUNT = 45;
+  private static final int MIN_UNANSWERED_COUNT = 10;
+  private static final long OUTPUT_TIMEOUT_US = 5_000_000;
   private static final int FLV_HEADER_BYTES = 9;
   private static final int FLV_VIDEO_TAG = 9;
   private static final int FLV_KEYFRAME = 0x17;
@@ -41,6 +44,11 @@ final class Transcoder {
   private final FfmpegProcess ffmpeg;
   private final BlockingQueue<Ivf.Frame> queue = new ArrayBlockingQueue<>(MAX_QUEUED_FRAME_COUNT);
   private final long startUs;
+
+  /** The frames that were added since the last picture came out. */
+  private int unansweredCount;
+
+  private long outputUs = DeviceClock.getLocalTimeUs();
   private long lastTimeMs = -1;
   private boolean needsKeyframe = true;
 
@@ -72,7 +80,12 @@ final class Transcoder {
                 output,
                 (isKeyframe, captureUs, payload) ->
                     ffmpeg.runUnlessStopped(
-                        executor, () -> frameHandler.onFrame(isKeyframe, captureUs, payload)));
+                        executor,
+                        () -> {
+                          unansweredCount = 0;
+                          outputUs = DeviceClock.getLocalTimeUs();
+                          frameHandler.onFrame(isKeyframe, captureUs, payload);
+                        }));
           }
         },
         cause -> ffmpeg.runUnlessStopped(executor, () -> errorHandler.accept(cause)));
@@ -83,7 +96,12 @@ final class Transcoder {
     return needsKeyframe;
   }
 
+  boolean hasTimedOut(long nowUs) {
+    return unansweredCount >= MIN_UNANSWERED_COUNT && nowUs - outputUs > OUTPUT_TIMEOUT_US;
+  }
+
   void addFrame(boolean isKeyframe, long captureUs, byte[] payload) {
+    unansweredCount++;
     lastTimeMs = Math.max(lastTimeMs + 1, (captureUs - startUs) / 1000);
     needsKeyframe =
         (needsKeyframe && !isKeyframe) || !queue.offer(new Ivf.Frame(lastTimeMs, payload));

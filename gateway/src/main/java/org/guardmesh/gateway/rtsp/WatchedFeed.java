@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.guardmesh.core.service.video.VideoFrame;
 import org.guardmesh.gateway.client.DeviceClock;
 import org.guardmesh.gateway.client.NodeConnection;
@@ -20,10 +19,18 @@ final class WatchedFeed {
   /** A keyframe costs airtime on the feed's whole tree, so a slow client rarely gets one. */
   private static final long KEYFRAME_REQUEST_INTERVAL_US = 3_000_000;
 
+  /** The limit on transcoders, as it applies to one source. */
+  interface TranscoderLimit {
+    boolean isAvailable(int source);
+
+    /** Stops the transcoder that yields to {@code source}, if all are in use. */
+    void reserveTranscoder(int source);
+  }
+
   private final EventLoop loop;
   private final NodeConnection connection;
   private final int source;
-  private final BooleanSupplier mayStartTranscoder;
+  private final TranscoderLimit limit;
   private final Map<VideoCodec, Output> outputs = new EnumMap<>(VideoCodec.class);
   private final RateLimitedLog log = new RateLimitedLog();
   private VideoCodec codec = VideoCodec.UNKNOWN;
@@ -32,12 +39,11 @@ final class WatchedFeed {
   private String refusalReason = "";
   private long nextRequestUs;
 
-  WatchedFeed(
-      EventLoop loop, NodeConnection connection, int source, BooleanSupplier mayStartTranscoder) {
+  WatchedFeed(EventLoop loop, NodeConnection connection, int source, TranscoderLimit limit) {
     this.loop = loop;
     this.connection = connection;
     this.source = source;
-    this.mayStartTranscoder = mayStartTranscoder;
+    this.limit = limit;
     watchSource();
   }
 
@@ -99,6 +105,9 @@ final class WatchedFeed {
     refusalReason = "";
     long nowUs = DeviceClock.getLocalTimeUs();
     long captureUs = nowUs - (connection.getClock().getUpperBoundUs(nowUs) - frame.captureTimeUs());
+    if (transcoder != null && transcoder.hasTimedOut(nowUs)) {
+      onTranscoderFailed("ffmpeg has produced no picture for 5 s");
+    }
     outputs.forEach(
         (outputCodec, output) -> {
           if (outputCodec == codec) {
@@ -123,7 +132,7 @@ final class WatchedFeed {
     }
     return codec != VideoCodec.H264
         && outputs.containsKey(VideoCodec.H264)
-        && (transcoder == null ? mayStartTranscoder.getAsBoolean() : transcoder.needsKeyframe());
+        && (transcoder == null ? limit.isAvailable(source) : transcoder.needsKeyframe());
   }
 
   private void requestKeyframe() {
@@ -147,10 +156,11 @@ final class WatchedFeed {
 
   private void startTranscoder(long startUs, Output output) {
     stopTranscoder();
-    if (!mayStartTranscoder.getAsBoolean()) {
+    if (!limit.isAvailable(source)) {
       onTranscoderFailed("max_transcoders are running");
       return;
     }
+    limit.reserveTranscoder(source);
     try {
       transcoder =
           new Transcoder(
@@ -172,7 +182,7 @@ final class WatchedFeed {
     output.sendFrame(isKeyframe, captureUs, payload);
   }
 
-  private void onTranscoderFailed(String cause) {
+  void onTranscoderFailed(String cause) {
     stopTranscoder();
     log.warn("rtsp: cannot convert device " + source + " from " + codec + " to H.264: " + cause);
   }

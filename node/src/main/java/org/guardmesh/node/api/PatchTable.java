@@ -126,6 +126,8 @@ final class PatchTable {
   }
 
   private void checkRole() throws RefusedException {
+    directory.checkNotObserver(
+        sessions.getProtocol().getContext().getDeviceId(), "have radio patches");
     if (role != Role.SCREEN) {
       throw new RefusedException("forbidden", "only a screen can have radio patches");
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.guardmesh.core.crypto.Credentials;
 import org.guardmesh.core.crypto.Member;
@@ -62,6 +63,15 @@ public final class Doctor {
 
   /** The outcome of one check. */
   public record Finding(Verdict verdict, String check, String detail) {}
+
+  /** Returns a warning if every user can read {@code file}, which has secrets. */
+  public static Optional<Finding> examineFileMode(String check, Path file) throws IOException {
+    return Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)
+        ? Optional.of(
+            new Finding(
+                Verdict.WARN, check, "every user can read " + file + "; run chmod 600 on it"))
+        : Optional.empty();
+  }
 
   private interface Check {
     void run(String name) throws IOException;
@@ -151,9 +161,7 @@ public final class Doctor {
                 member.name(),
                 member.getRoleName(),
                 credentials.getRoster().getVenueId()));
-    if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
-      addFinding(Verdict.WARN, name, "every user can read " + file + "; run chmod 600 on it");
-    }
+    examineFileMode(name, file).ifPresent(findings::add);
   }
 
   private boolean hasStoredRevocation(Credentials credentials) throws IOException {

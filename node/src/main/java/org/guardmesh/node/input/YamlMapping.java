@@ -26,12 +26,17 @@ import org.yaml.snakeyaml.nodes.Tag;
  * asks for is an error, so that a misspelled option is not ignored.
  */
 public final class YamlMapping implements Fields {
+  private static final String SECRET_SYNTAX_HINT =
+      "check the indentation and the brackets, and put quotes around a value with punctuation";
+
   private final Path file;
   private final Node node;
+  private final boolean hasSecrets;
   private final Map<String, NodeTuple> entries = new LinkedHashMap<>();
   private final Set<String> knownKeys = new LinkedHashSet<>();
 
-  private YamlMapping(Path file, Node node) {
+  private YamlMapping(Path file, Node node, boolean hasSecrets) {
+    this.hasSecrets = hasSecrets;
     this.file = file;
     this.node = node;
     if (!(node instanceof MappingNode mapping)) {
@@ -40,7 +45,7 @@ public final class YamlMapping implements Fields {
     for (NodeTuple entry : mapping.getValue()) {
       String key = getScalar("key", entry.getKeyNode());
       if (entries.put(key, entry) != null) {
-        throw createErrorAt(entry.getKeyNode(), key + ": the key is repeated");
+        throw createErrorAt(entry.getKeyNode(), quoteKey(key) + ": the key is repeated");
       }
     }
   }
@@ -50,8 +55,21 @@ public final class YamlMapping implements Fields {
     return parseText(file, TextFiles.readText(file), parser);
   }
 
+  /**
+   * Reads a file that has passwords. A typing error can make one part of a key or of another value,
+   * so its error messages quote no text that may be one.
+   */
+  public static <T> T readSecretFile(Path file, Function<YamlMapping, T> parser) {
+    return parseText(file, TextFiles.readText(file), parser, true);
+  }
+
   /** Converts {@code text} with {@code parser}, naming {@code file} in error messages. */
   public static <T> T parseText(Path file, String text, Function<YamlMapping, T> parser) {
+    return parseText(file, text, parser, false);
+  }
+
+  private static <T> T parseText(
+      Path file, String text, Function<YamlMapping, T> parser, boolean hasSecrets) {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(TextFiles.MAX_FILE_BYTES);
     options.setMergeOnCompose(true);
@@ -60,18 +78,21 @@ public final class YamlMapping implements Fields {
       root = new Yaml(options).compose(new StringReader(text));
     } catch (MarkedYAMLException e) {
       throw new InputException(
-          file, e.getProblemMark().getLine() + 1, "malformed YAML: " + e.getProblem());
+          file,
+          e.getProblemMark().getLine() + 1,
+          "malformed YAML: " + (hasSecrets ? SECRET_SYNTAX_HINT : e.getProblem()));
     } catch (YAMLException e) {
       throw new InputException(file + ": malformed YAML: " + e.getMessage());
     }
     if (root == null) {
       throw new InputException(file + ": the file is empty");
     }
-    return convertMapping(file, root, parser);
+    return convertMapping(file, root, parser, hasSecrets);
   }
 
-  private static <T> T convertMapping(Path file, Node node, Function<YamlMapping, T> parser) {
-    YamlMapping mapping = new YamlMapping(file, node);
+  private static <T> T convertMapping(
+      Path file, Node node, Function<YamlMapping, T> parser, boolean hasSecrets) {
+    YamlMapping mapping = new YamlMapping(file, node, hasSecrets);
     T result = parser.apply(mapping);
     for (String key : mapping.entries.keySet()) {
       if (!mapping.knownKeys.contains(key)) {
@@ -118,7 +139,7 @@ public final class YamlMapping implements Fields {
 
   /** Converts a required nested mapping with {@code parser}. */
   public <T> T getMapping(String key, Function<YamlMapping, T> parser) {
-    return convertMapping(file, getValue(key), parser);
+    return convertMapping(file, getValue(key), parser, hasSecrets);
   }
 
   public <T> T getMapping(String key, Function<YamlMapping, T> parser, T defaultValue) {
@@ -133,7 +154,9 @@ public final class YamlMapping implements Fields {
     if (!(getValue(key) instanceof SequenceNode sequence)) {
       throw createError(key, "expected a list, with '- ' before each item");
     }
-    return sequence.getValue().stream().map(item -> convertMapping(file, item, parser)).toList();
+    return sequence.getValue().stream()
+        .map(item -> convertMapping(file, item, parser, hasSecrets))
+        .toList();
   }
 
   /** Returns a required path, resolved against the directory of this file. */
@@ -148,7 +171,26 @@ public final class YamlMapping implements Fields {
   @Override
   public InputException createError(String key, String message) {
     NodeTuple entry = entries.get(key);
-    return createErrorAt(entry == null ? node : entry.getKeyNode(), key + ": " + message);
+    return createErrorAt(entry == null ? node : entry.getKeyNode(), quoteKey(key) + ": " + message);
+  }
+
+  @Override
+  public InputException createValueError(String key, String expected) {
+    return hasSecrets && getString(key).matches("(?s).*(@|[a-z]:[^0-9]|password).*")
+        ? createError(key, "expected " + expected)
+        : Fields.super.createValueError(key, expected);
+  }
+
+  /** Between braces, the rest of a value after a comma becomes a key without a value. */
+  private String quoteKey(String key) {
+    NodeTuple entry = entries.get(key);
+    boolean hasValue = entry != null && !entry.getValueNode().getTag().equals(Tag.NULL);
+    return !hasSecrets
+            || entry == null
+            || knownKeys.contains(key)
+            || (hasValue && key.matches("[\\w -]+"))
+        ? key
+        : "(text that lacks ': ' or quotes)";
   }
 
   private Node getValue(String key) {
@@ -157,7 +199,8 @@ public final class YamlMapping implements Fields {
           key,
           entries.containsKey(key)
               ? "a value is required"
-              : "the key is required; found " + String.join(", ", entries.keySet()));
+              : "the key is required; found "
+                  + String.join(", ", entries.keySet().stream().map(this::quoteKey).toList()));
     }
     return Objects.requireNonNull(entries.get(key)).getValueNode();
   }

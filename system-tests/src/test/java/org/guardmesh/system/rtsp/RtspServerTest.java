@@ -216,6 +216,32 @@ class RtspServerTest {
   }
 
   @Test
+  void emergencyTakesTheTranscoderOfARoutineFeed() throws Exception {
+    startCamera(1, "vp9", PATTERN);
+    startCamera(2, "vp9", PATTERN);
+    play("/device/1").readVideo();
+    RtspClient client = play("/emergency/1");
+
+    raiseEmergency(2);
+
+    client.readVideo();
+    assertThat(connect().play("/device/1")).isEqualTo("503 max_transcoders is 1");
+  }
+
+  @Test
+  void hungTranscoderIsReplaced() throws Exception {
+    startCamera(1, "vp9", PATTERN);
+    play("/device/1").readVideo();
+    ProcessHandle transcoder = ProcessHandle.current().children().findAny().orElseThrow();
+
+    Programs.runProgram("sh", "-c", "kill -STOP " + transcoder.pid());
+
+    Waits.waitUntil("the transcoder has ended", () -> !transcoder.isAlive());
+    assertThat(play("/device/1").readVideo().byteCount())
+        .isGreaterThan(RtspClient.MAX_PLACEHOLDER_BYTES);
+  }
+
+  @Test
   void playerOutlivesARestartOfTheNode() throws Exception {
     startCamera(1, "h264", PATTERN);
     RtspClient client = play("/device/1");
