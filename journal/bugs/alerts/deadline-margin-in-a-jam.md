@@ -1,4 +1,4 @@
-# Two regression scenarios met the alerts' deadline only by chance
+# Two regression scenarios met the alerts' deadline only by chance (improved, still open)
 
 All figures are simulated. Both scenarios restart many devices under a jam of 77 to 89%, without interface signals. They passed or failed after unrelated changes, and after a placebo,
 with a device that lacked an alert for 5.0 to 5.4 s. The **wait** of a run is the longest time for which a connected device lacked a saved alert, or a sender its receipts, as `AlertCheck` counts it.
@@ -48,6 +48,21 @@ the free airtime. The collisions also made most links look weak, so each new lin
 | The same, with that count also for the contention pacer | 2.91 | 4.07 |
 
 Six runs separate only differences of about 1 s. The charge for attempts halved the unicasts in one trace, and the limit of two members removed them, so only the limit was kept.
+
+Both rules also acted in ordinary boots, and the limit of two made a seed of `VoiceAdmissionTest` fail. The limit is therefore eight, and the estimate applies only after 0.5 s and above 70% of new senders.
+The table precedes these two changes.
+
+## Result
+
+At 128613be, on simulation seeds 21 to 40, which guided nothing. The runs end after the catch-up, so later faults are not counted.
+
+| Scenario | Until | Mean wait, s | Over 3.5 s | Over 5 s | Worst, s |
+|---|--:|--:|--:|--:|--:|
+| `chaos-920579` | 23 s | 3.62 | 12 | 0 | 4.31 |
+| `chaos-7002090` | 10.5 s; the worst seed 12.5 s | 2.69 | 3 | 0 | 4.85 |
+
+**The aim of 3.5 s is missed, and the second scenario still has no margin.** There, a node that boots in the jam still estimates an idle channel, and unicast requests of the alert class
+(`ResolutionQuery`, `SuspensionFetch` and others) took up to 60% of the airtime in one trace, with their retries. Seed 36, the worst, is not traced. The changes have no paired night scores of their own.
 
 ## Wrong guesses
 
