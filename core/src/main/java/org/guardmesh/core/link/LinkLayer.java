@@ -68,6 +68,7 @@ public final class LinkLayer {
   private final MessageDispatcher dispatcher;
   private final List<BeaconSource> beaconSources = new ArrayList<>();
   private final @Nullable BeaconSender[] beaconSenders = new BeaconSender[Medium.values().length];
+  private boolean hasLongPaths;
   private final UplinkPort uplinkPort;
   private final LanRepeaterElection lanRepeaterElection;
   private Supplier<@Nullable Message> alertPreamble = () -> null;
@@ -218,8 +219,14 @@ public final class LinkLayer {
     }
   }
 
-  /** Makes the radio's clock bounds 0.35 ms tighter from now on, which matters over many hops. */
-  public void useFineClockBounds() {
+  /** Returns whether {@link #adaptToLongPaths} has been called. */
+  public boolean hasLongPaths() {
+    return hasLongPaths;
+  }
+
+  /** Notes that paths are longer than in one venue, and makes clock bounds 0.35 ms tighter. */
+  public void adaptToLongPaths() {
+    hasLongPaths = true;
     BeaconSender beaconSender = beaconSenders[Medium.RADIO.ordinal()];
     if (beaconSender != null) {
       beaconSender.useFineEchoes();

@@ -54,7 +54,7 @@ final class AreaService {
   void activate() {
     if (!isActive) {
       isActive = true;
-      link.useFineClockBounds();
+      link.adaptToLongPaths();
       scheduleEvaluation();
     }
   }

@@ -11,10 +11,10 @@ import org.guardmesh.core.platform.Timer;
  * #MAX_RECORD_COUNT} records. One venue fits in it. Beyond it, routes follow {@link AreaRecord}s.
  */
 final class LinkStateScope {
-  static final int MAX_RADIUS = 56;
+  static final int MAX_RADIUS = 60;
 
   /** Areas form from this distance on, so that they exist when a cold start reaches the radius. */
-  private static final int MAX_VENUE_DISTANCE = 40;
+  private static final int MAX_VENUE_DISTANCE = 52;
 
   /** Includes the landmarks of the adjacent areas, however dense the network is. */
   private static final int MIN_RADIUS = 14;

@@ -8,7 +8,6 @@ import org.guardmesh.core.link.Neighbor;
 import org.guardmesh.core.platform.Medium;
 import org.guardmesh.core.platform.NodeContext;
 import org.guardmesh.core.routing.Router;
-import org.guardmesh.core.routing.RoutingService;
 import org.guardmesh.core.routing.gradient.CommandGradient;
 import org.guardmesh.core.transport.anypath.AnypathForwarder;
 import org.guardmesh.core.transport.cache.Chunk;
@@ -77,7 +76,6 @@ final class StreamDispatcher {
   private final ForwardingEngine.StreamQueue queue;
   private final AnypathForwarder.Flow anypath;
   private final CommandPolicy command;
-  private final RoutingService routing;
   private final Repairer repairer;
   private final LanRepairer lanRepairer;
   private final LanRepeater lanRepeater;
@@ -90,7 +88,6 @@ final class StreamDispatcher {
     context = services.context();
     timing =
         state.getProfile().equals(MediaProfile.VOICE) ? services.voiceTiming() : services.timing();
-    routing = services.routing();
     sites = services.sites();
     gradient = services.gradient();
     this.state = state;
@@ -117,7 +114,7 @@ final class StreamDispatcher {
     lanRepairer = new LanRepairer(parts);
     lanRepeater = new LanRepeater(services.link(), queue);
     responder = new Responder(parts, demand, this::createAdvert);
-    Router router = routing.getRouter();
+    Router router = services.routing().getRouter();
     int source = StreamId.getSource(state.getId());
     JoinRoute.Finder finder = excludedIds -> router.findSubscriptionRoute(source, excludedIds);
     if (subscribers == null) {
@@ -145,7 +142,9 @@ final class StreamDispatcher {
 
   /** Returns the advert of a burst that this node sends. */
   private Advert prepareBurst(LinkLayer link, Egress egress, long nowUs) {
-    if (state.getProfile().equals(MediaProfile.VOICE) && routing.hasAreas() && clock.isLongPath()) {
+    if (state.getProfile().equals(MediaProfile.VOICE)
+        && timing.hasLongPaths()
+        && clock.isLongPath()) {
       link.refreshClockBounds(egress.medium());
     }
     return createAdvert(egress, nowUs);
@@ -247,7 +246,7 @@ final class StreamDispatcher {
               || burst.custody() != null
               || (recoding != null && recoding.isCommandBound()));
     }
-    long captureUs = clock.boundCaptureUs(sender, burst, routing.hasAreas(), nowUs);
+    long captureUs = clock.boundCaptureUs(sender, burst, timing.hasLongPaths(), nowUs);
     if (captureUs < nowUs - maxAgeUs || captureUs > nowUs) {
       context.getCounters(MediaCounter.class).increment(MediaCounter.MEDIA_DROPPED_STALE);
       return;

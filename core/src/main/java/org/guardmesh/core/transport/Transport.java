@@ -75,7 +75,6 @@ public final class Transport {
   private static final Listener NO_LISTENER = new Listener() {};
 
   private final NodeContext context;
-  private final RoutingService routing;
   private final LinkLayer link;
   private final Flooder flooder;
   private final CommandGradient gradient;
@@ -107,7 +106,6 @@ public final class Transport {
     this.airtime = airtime;
     flooder = routing.getFlooder();
     timing = new ChannelTiming(context, link);
-    this.routing = routing;
     Router router = routing.getRouter();
     this.uplink = uplink;
     uplinkIngress =
@@ -266,7 +264,7 @@ public final class Transport {
 
   /** Returns whether a path can be longer than any in one venue. */
   public boolean hasLongPaths() {
-    return routing.hasAreas();
+    return timing.hasLongPaths();
   }
 
   /** Adds a stream from an announcement, whether that was flooded or sent to this node. */

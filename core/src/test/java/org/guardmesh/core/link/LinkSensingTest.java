@@ -205,7 +205,7 @@ class LinkSensingTest {
     List<TestDevice> devices = network.addGuards(10);
     network.connectAll(devices, Link.CLEAN);
     List<LinkLayer> links = bootAll(devices);
-    links.forEach(LinkLayer::useFineClockBounds);
+    links.forEach(LinkLayer::adaptToLongPaths);
     network.runForMs(7000);
     for (int step = 0; step < 20; step++) {
       links.forEach(link -> link.refreshClockBounds(Medium.RADIO));

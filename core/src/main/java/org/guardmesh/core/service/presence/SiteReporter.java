@@ -40,7 +40,7 @@ final class SiteReporter {
   private record SiteReports(ReportBatch batch) implements Message {
     static final MessageType<SiteReports> TYPE =
         new MessageType<>(
-            127, reader -> new SiteReports(ReportBatch.TYPE.decoder().decode(reader)));
+            122, reader -> new SiteReports(ReportBatch.TYPE.decoder().decode(reader)));
 
     @Override
     public MessageType<?> getType() {

@@ -90,6 +90,11 @@ public final class ChannelTiming {
     return load.getContenderCount() <= MAX_SPARSE_CONTENDER_COUNT;
   }
 
+  /** Returns whether a path can be longer than any in one venue. */
+  public boolean hasLongPaths() {
+    return link.hasLongPaths();
+  }
+
   /** Returns how much longer than on an ideal host a frame takes from one process to the next. */
   public long getLatencyUs() {
     return link.getExtraLatencyUs();

@@ -21,6 +21,9 @@ final class TreePolicy implements NextHopPolicy {
   private static final long MIN_STAGGER_US = 200;
   private static final long STAGGER_WINDOW_US = 1_500;
 
+  /** On a campus's roads few siblings compete, and the window adds up over a hundred hops. */
+  private static final long SHORT_STAGGER_WINDOW_US = 500;
+
   private static final int STAGGER_BURSTS = 2;
 
   /** A forwarder skips a chunk of which it has overheard this many copies. */
@@ -83,10 +86,11 @@ final class TreePolicy implements NextHopPolicy {
 
   /** Siblings complete a chunk at the same instant, and may be hidden from each other. */
   private long drawStaggerUs(ChunkHeader header) {
-
+    long windowUs =
+        timing.hasLongPaths() && timing.isSparse() ? SHORT_STAGGER_WINDOW_US : STAGGER_WINDOW_US;
     return MIN_STAGGER_US
         + timing.drawUs(
-            timing.scaleByLoad(STAGGER_WINDOW_US)
+            timing.scaleByLoad(windowUs)
                 + timing.getBurstUs(header, STAGGER_BURSTS * header.getSymbolCount()));
   }
 }
