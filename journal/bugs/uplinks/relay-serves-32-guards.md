@@ -51,6 +51,9 @@ served, and speech was 0.998. It showed three things.
 - The forwarding engine and the link scheduler scanned a list with an entry for each guard, for each guard. Uplink bursts now have a table of their own.
   Simulating 3 s of speech to all 2,400 took 63 s of CPU time before and 54 s after (one run each), and the difference is the relays'. Five paired nights scored identically.
 - Every join over 600 ms was of a guard that had restarted: 2.1 to 2.4 s. It waited 400 ms for a mesh path and then 1 s before its bridge joined the routes, without having a radio.
-  It now waits for neither. In `uplink-restart`, the slowest join went from 1,965 ms to 787, 1,364 and 891 ms on seeds 1 to 3. The large run was not repeated.
+  It now waits for neither. In `uplink-restart`, the slowest join went from 1,965 ms to 787, 1,364 and 891 ms on seeds 1 to 3.
+
+Repeated at 98f85ec9 on seed 1, without the event that caps a relay at 500 kbps, the large run held all promises and limits. It served 3 of 3 feeds with no failed viewer of 638.
+The join took 68 ms at p50, 666 ms at p99 and 765 ms at most, and speech was 0.997.
 
 The crash of one of the two relays still freezes its viewers for 0.9 to 1.2 s, and costs a talker about 0.3 s.
