@@ -52,7 +52,7 @@ The whole change against its parent 83ef15a3, with 95% intervals. It also has th
 | 5 evacuations (100 to 112), 4 with a cell | Served, % | 27 | 43 | 0 to +33 |
 | | Visible, % | 57 | 57 | -20 to +20 |
 
-A feed that was refused throughout, and now gets the cell late or loses it, counts as *broken*. So does one whose tree is stopped later: its share was 0 at command, and is now its guards' (4 of the 13 offloaded feeds of nights 104, 107 and 128). No night broke a promise.
+A feed that was refused throughout, and now gets the cell late or loses it, counts as *broken*. So does one whose tree is stopped later: its share was 0 at command, and is now its guards' (4 of the 14 offloaded feeds of nights 104, 107 and 128). No night broke a promise.
 
 ## Wrong guesses
 
