@@ -78,6 +78,7 @@ A file's name starts with the bug's ID, if it has one. The ID's prefix is not it
 - [bounded-tables](design/bounded-tables.md): Bounds that starved a device.
 - [relay-set-and-flooding](design/relay-set-and-flooding.md): Relay set and flooding.
 - [multipoint-relays](design/multipoint-relays.md): Multipoint relays against the backbone.
+- [campus](design/campus.md): Age, roll call and routes for 10,000 devices.
 - [link-state-and-unicast](design/link-state-and-unicast.md): Link state and unicast.
 - [unicast-under-load](design/unicast-under-load.md): Unicast under load and in a surge.
 - [uplinks](design/uplinks.md): Uplinks and bridges.
