@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or one bug: the problem, every option that was tried with its numbers, and what failed.
-An entry describes the code of its time. [The manual](../docs/README.md) describes today's, and [the known issues](../docs/reference/known-issues.md) list the open bugs.
+An entry describes the code of its time, and a few older ones name a working commit that a rebase has since removed. [The manual](../docs/README.md) describes today's, and [the known issues](../docs/reference/known-issues.md) list the open bugs.
 A rejected design is a patch beside its entry.
 
 ## Bugs

@@ -65,8 +65,8 @@ and there my summaries made things worse. Reseeded:
 
 | Variant | Mean longest wait, ms | Over 5 s |
 |---|---|---|
-| Before this round | 5,425 | 8 of 12 |
-| After it | 7,036 | 9 of 12 |
+| Before the summaries | 5,425 | 8 of 12 |
+| With them | 7,036 | 9 of 12 |
 | Fetch timeouts that follow the round trip (rejected) | 7,981 | 11 of 12 |
 | No second copy while the round trip is over 1.1 s (rejected) | 7,860 | 8 of 9 |
 | A guard sends two summaries in a round trip | 5,415 | 7 of 9 |

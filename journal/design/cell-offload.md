@@ -15,7 +15,7 @@ These were compared by calculation, and only the last was built.
 |---|--:|--:|---|
 | Requests over the cell | 50 kB/s | most of the 34% that lose a part | The answer is about 1.2 s old, and the age bound adds 250 ms. |
 | One parity symbol for each frame of four parts | 51 kB/s | 8% | |
-| Two, as in the study's prototype | 61 kB/s | 1.6% | Three feeds fill 97% of the cell, and each breaks every 8 s. |
+| Two, as in an earlier prototype | 61 kB/s | 1.6% | Three feeds fill 97% of the cell, and each breaks every 8 s. |
 | **Parity over a sliding window of 850 ms, and the mesh for the rest** | 53 kB/s | about 0.2% | |
 
 The guards' own controllers (`UplinkAirtime`, `VideoWindow`, `UplinkPacer`) share a cell equally, so four feeds would all break. Their round trip also has 600 ms of jitter, with one sample in 250 ms.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-0.3.0 sent UDP over IBSS. Linux keeps 128 IBSS stations, each until 60 s of silence, and drops all data from any further sender. The brief's
+0.3.0 sent UDP over IBSS. Linux keeps 128 IBSS stations, each until 60 s of silence, and drops all data from any further sender. The requirement's
 "20 to 60 neighbors" counts usable links. A station entry needs only one frame.
 
 `SenderCountBenchmark` counts distinct senders in the first simulated 60 s of `idle-field.yaml` (seed 1, 2,404 radios, 0.3.0's beacon rate):

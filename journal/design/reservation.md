@@ -46,7 +46,7 @@ On an earlier build, terminating at 0.56 instead of 0.64 or more halved the fail
 ## Load sweeps still fail
 
 A sweep offers 1, then a quarter, then all of up to 20 feeds within 2 s, in a small venue. Half of the sweeps have a jam of 30 to 85%. It fails if more load costs a third of the served feeds or a tenth of the voice.
-The issue allows 2% of failures. 0.4.0 failed 14 of 72, and this design 16 of the same 72. Seven of the eight that were traced have a jam above 60%.
+The goal allows 2% of failures. 0.4.0 failed 14 of 72, and this design 16 of the same 72. Seven of the eight that were traced have a jam above 60%.
 
 | Guess | Change | Failed of 144 |
 |---|---|---:|

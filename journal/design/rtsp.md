@@ -11,7 +11,7 @@ The protocol had one camera for each device, named by the 16-bit device ID.
 
 | Option | Verdict |
 |---|---|
-| One node in the gateway for each camera | Each needs keys and a roster entry, and beacons on the LAN. It is what the issue asked to avoid. |
+| One node in the gateway for each camera | Each needs keys and a roster entry, and beacons on the LAN. The goal was a camera without enrollment. |
 | Spare device IDs, with a table from camera to host | Every forwarder routes requests and branches to the source, so every node needs the table. That is new replicated state, with conflicts between gateways. |
 | **Device ID plus a camera number** | Routing takes the low 16 bits, and needs no table. Chosen. |
 
