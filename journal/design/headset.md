@@ -36,3 +36,13 @@ These first runs are wall-clock, one each, with everything on two virtual cores 
 
 I first blamed the nodes' JIT compilers; without the optimizing one, A was unchanged (its fourth run). A trace showed a median wait of 103 ms in the buffer: the page's rule drains 20 ms in 100 ms, and the next stall comes first.
 C drops nothing on a path that is always slow, since it could not catch up there.
+
+On 32 idle virtual cores, three runs side by side for each version (fc4c084b, and that with B's buffer and Opus's VoIP mode):
+
+| Version | p50 ms | p95 ms | Speech heard | CPU: idle, listening, talking |
+|---|---|---|---|---|
+| B, VoIP mode | 211, 222, 223 | 347, 365, 353 | 84.6, 84.9, 84.7% | 1.7, 3.4, 11.3% |
+| **C, low-delay mode** | 211, 210, 207 | 269, 271, 267 | 90.7, 90.1, 90.5% | 2.0, 3.2, 6.9% |
+
+The two changes were not measured apart. The codec's mode should account for the CPU time, and the buffer for the delay. I expected C to cost speech, and it did not: B drops as much while it drains.
+Of the missing tenth, the network explains about 5 points, and the wait for the floor 2. On the two contended cores C played only 74%, and took 5.9% of a core while listening. A process's first transmission costs more, while it compiles.

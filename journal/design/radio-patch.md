@@ -23,3 +23,16 @@ After the patch's own release, the floor's handover takes 320 ms. Speech that re
 - A failed write closed the node's connection inside the patch's own call, and the exception left the input broken for as long as packets came. The client now reports a disconnection from a task of its own.
 - After a stall of 2 s, the backlog was dated as fresh. I had treated every resumption as a new stream, because some gateways pause their timestamps in silence. The two cases differ in what follows: a backlog arrives faster than real time.
   A late stream is now held until one packet comes at its normal pace, which costs a pausing gateway one packet's time.
+
+## Measurements
+
+The [manual](../../docs/operating/radio-patch.md#measurements) has two runs of `RadioPatchBenchmark`. A third failed before it measured, because the gateway process's CPU time could not be read. It had probably exited; its log was not kept, and the cause is unknown.
+Those runs coincided with the start of 18 node processes, and the benchmark's own nodes have no warm-up. That may explain the slowest first frames, but I did not confirm it.
+
+| On two shared virtual cores, one run each | From the radios: p50, p95 | First frames: p50, worst | Frames at the guard |
+|---|---|---|---|
+| Encoding the waiting frames at the grant | Not valid: frames were matched by position | 222, 512 ms | 6,247 of 6,400 |
+| **Encoding them on arrival** | 7, 38 ms | 158, 239 ms | 6,400 |
+| The same, at a load average of 80 | 10, 219 ms | 211, 439 ms | 6,005 |
+
+The first frames cannot meet 60 ms while the floor takes 120 ms. The remaining option is a floor that a screen can take at once and lose afterwards, which is a change of the protocol.

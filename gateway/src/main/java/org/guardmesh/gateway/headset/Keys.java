@@ -76,8 +76,8 @@ final class Keys {
           openRequestId = 0;
           updateTransmitter();
         });
-    // The busy tone says that the press waits for the node.
-    player.accept(isNodeResponsive ? Cue.SENT : Cue.BUSY);
+    // The busy tone says that the press waits for the node, or for a neighbor.
+    player.accept(isNodeResponsive && !holder.isIsolated() ? Cue.SENT : Cue.BUSY);
     if (situation.isCallOpen()) {
       connection.send("end_call");
     }

@@ -102,6 +102,9 @@ final class PatchTable {
    * Returns why speech on {@code name} must not reach a radio. The roster has no call's channel.
    */
   private @Nullable String findRefusal(String name) {
+    if (directory.getRoster().isRevoked(sessions.getProtocol().getContext().getDeviceId())) {
+      return "this screen is revoked";
+    }
     String talkgroup =
         name.equals(Talkgroups.ALL) ? name : directory.getRoster().findTalkgroup(name);
     if (talkgroup == null) {

@@ -115,7 +115,7 @@ class HeadsetTest {
   void aPressOnAnIsolatedDeviceMakesOneAlertDespiteARestart() throws Throwable {
     nodes.stopNode(2);
     nodes.stopNode(SCREEN_ID);
-    ear.expectTone(SENT_HZ, headset::pressEmergencyKey);
+    ear.expectTone(BUSY_HZ, headset::pressEmergencyKey);
     nodes.restartNode(1, "");
     headset.waitForState("playing");
     assertThat(countStoredPresses()).isOne();

@@ -1,5 +1,7 @@
 package org.guardmesh.system.audio;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -98,7 +100,7 @@ class RadioPatchBenchmark implements NodeConnection.Listener {
         new ProcessBuilder(GatewayProcesses.createCommand(List.of("gateway", file.toString())))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    gateway.inputReader().readLine();
+    assertThat(gateway.inputReader().readLine()).isEqualTo("ready");
     return gateway;
   }
 
