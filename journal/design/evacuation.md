@@ -80,4 +80,30 @@ At 8cac266b, on seeds 1 to 5, `muster-anypath` passes on all, and `muster-keyfra
   A node could wait for a missing advert when the adverts that it has heard show no rise. That would delay the repair of a real break, and was not tried.
 - **Speech is limited by the floor.** Its chunks arrive at 0.93 to 1.00, but an all-call preempts the presses that overlap it, which costs up to 0.09.
 - **Packets from command to a crowd** still follow link state until their first failure.
-- A node that holds only part of a chunk cannot answer a request, and a chunk that the tree has delivered nearer to command is still forwarded part by part. Neither was tried.
+- A chunk that the tree has delivered nearer to command is still forwarded part by part.
+
+## A weak link into the crowd
+
+`muster-keyframe` still failed on three of seeds 41 to 44, and a trace of seed 43 showed why. The guards who stayed behind form a thin chain, which ends 30 m from the crowd.
+About a third of the chunks reached the chain's last hop and no viewer. The crowd's 264 devices each held a symbol or two of them, and could not answer each other. The last hop ignored their requests, because it heard them over a poor link. The chain also kept sending and repairing enhancement.
+
+A chunk that is still requested after 250 ms, on a channel that is not overloaded, now counts as stalled. Seeds 41 to 43, once each:
+
+| Change for a stalled chunk | Feeds served of 2 | Live share | Freeze p90, ms | Airtime, s |
+|---|--:|--:|--:|--:|
+| None | 1.0 | | | |
+| Holders of a part share their symbols | 1.3 | 0.953 | 3,010 | 45.5 |
+| Holders answer over any link | 2.0 | 0.973 | 2,024 | 47.2 |
+| **Both, and forwarders withhold enhancement for 1 s** | 2.0 | 0.980 | 1,882 | 43.8 |
+
+The last rule was not measured alone.
+
+## At full size
+
+`pemberton-evacuation`, `pemberton-20-presses` and `pemberton-150-presses` ran on seed 7 at fb53f2fd. All held every promise, and each missed a limit.
+
+| Scenario | Result | Cause |
+|---|---|---|
+| Evacuation | All-call 0.9998 in its worst second; 97.9% of the confirmations within 3 s; 1 of 3 feeds served | Confirmations take 31% of the busiest radio's airtime. One batch in six times out, and the radio repeats each unicast 2.6 times on average. |
+| 20 presses | 9 of 12 served, all visible, speech 0.9997 | Admission refuses the rest while command's radios are 35% busy. |
+| 150 presses | 1 of 18 served, 14 visible; the first feed freezes for 2.8 s; one played channel is not heard | Voice's trees take 41% of the busiest radio's airtime. Each guard selects its own three nearby channels, so 84 talkers have a tree, and 35 of those have under 15 listeners. Nothing admits emergency speech. |

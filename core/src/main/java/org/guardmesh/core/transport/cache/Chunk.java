@@ -306,7 +306,7 @@ public final class Chunk {
   }
 
   /** Supplies the index and the payload of each independent symbol of this chunk alone. */
-  void forEachSymbol(BiConsumer<Integer, byte[]> consumer) {
+  public void forEachSymbol(BiConsumer<Integer, byte[]> consumer) {
     ErasureCode code = isComplete ? new ErasureCode(getData(), getRank()) : null;
     for (int index = 0; index < getRank(); index++) {
       if (code == null) {

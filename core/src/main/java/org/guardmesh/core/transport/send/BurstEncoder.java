@@ -31,7 +31,10 @@ public final class BurstEncoder {
     this.firstIndex = firstIndex;
   }
 
-  /** Returns a burst of {@code chunk}, whose symbols overlap {@code previous} unless it is null. */
+  /**
+   * Returns a burst of {@code chunk}, whose symbols overlap {@code previous} unless it is null. Of
+   * an incomplete chunk, which only the radio carries, it has the symbols that this node holds.
+   */
   public List<Symbol> encode(
       Chunk chunk,
       @Nullable Chunk previous,
@@ -41,6 +44,9 @@ public final class BurstEncoder {
       long nowUs) {
 
     BurstHeader burst = createHeader(chunk, egress, custody, nowUs);
+    if (!chunk.isComplete()) {
+      return listHeldSymbols(chunk, burst);
+    }
     int symbolCount = chunk.getHeader().getSymbolCount();
     // A chunk of one symbol needs no coding: every symbol is a copy.
     ErasureCode code =
@@ -67,6 +73,20 @@ public final class BurstEncoder {
       symbols.add(
           new Symbol(burst, index, remaining, radioSerial & 0xff, previous != null, payload));
     }
+    return symbols;
+  }
+
+  private List<Symbol> listHeldSymbols(Chunk chunk, BurstHeader burst) {
+    List<Symbol> symbols = new ArrayList<>();
+    chunk.forEachSymbol(
+        (index, payload) ->
+            symbols.add(
+                new Symbol(
+                    burst,
+                    index,
+                    chunk.getRank() - 1 - symbols.size(),
+                    ++radioSerial & 0xff,
+                    payload)));
     return symbols;
   }
 

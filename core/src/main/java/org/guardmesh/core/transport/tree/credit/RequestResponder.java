@@ -34,6 +34,11 @@ final class RequestResponder {
   private static final double UNMET_HANDICAP = 0.3;
   private static final double RANDOM_SHARE = 0.3;
 
+  private static final long STALL_US = 250_000;
+
+  /** A younger chunk may still complete by itself. */
+  private static final long MIN_SHARING_AGE_US = 150_000;
+
   private static final int MAX_PENDING_COUNT = 4;
   private static final long UNMET_LIFETIME_US = 500_000;
 
@@ -106,12 +111,15 @@ final class RequestResponder {
     }
     double delivery = requester.getDeliveryRatio();
     delivery = delivery == 0 ? requester.getInboundDelivery() : delivery;
-    if (!isNamed
-        && (delivery < MIN_DELIVERY / (1 + request.attemptCount() / 2)
-            || answers.size() >= MAX_PENDING_COUNT)) {
+    boolean isStalled = isStalled(request, nowUs);
+    boolean hasPoorLink = delivery < MIN_DELIVERY / (1 + request.attemptCount() / 2);
+    if (!isNamed && ((hasPoorLink && !isStalled) || answers.size() >= MAX_PENDING_COUNT)) {
       return false;
     }
     List<Part> parts = findParts(request);
+    if (parts.isEmpty() && isStalled && requester.getMedium() == Medium.RADIO) {
+      addIncompleteParts(parts, request, nowUs);
+    }
     if (parts.isEmpty()) {
       if (!isNamed
           && request.nextSequence() > 0
@@ -144,6 +152,39 @@ final class RequestResponder {
     answers.add(new Answer(requester, request, parts, dueUs, isNamed));
     timer.scheduleNoLaterThan(dueUs);
     return true;
+  }
+
+  /**
+   * Returns whether the oldest chunk of {@code request} has outlasted the usual repairs, although
+   * the channel is not overloaded. Its loss would cost a keyframe, so any help is worth its
+   * airtime.
+   */
+  boolean isStalled(SymbolRequest request, long nowUs) {
+    if (request.deficits().isEmpty() || request.isUrgent() || TreeLoad.getOverload(grant) > 0) {
+      return false;
+    }
+    SymbolRequest.Deficit deficit = request.deficits().get(0);
+    Chunk chunk = deficit.layer() == 0 ? store.find(0, deficit.sequence()) : null;
+    return chunk != null && nowUs - chunk.getDiscoveredUs() > STALL_US;
+  }
+
+  /**
+   * Behind a weak link, each neighbor may have other symbols of a chunk, and none all. A node
+   * shares its own once, unless it has heard one of them repeated.
+   */
+  private void addIncompleteParts(List<Part> parts, SymbolRequest request, long nowUs) {
+    for (SymbolRequest.Deficit deficit : request.deficits()) {
+      Chunk chunk = deficit.layer() == 0 ? store.find(0, deficit.sequence()) : null;
+      if (chunk != null
+          && !chunk.isEmpty()
+          && !chunk.isComplete()
+          && !chunk.getHeader().isKeyframe()
+          && !chunk.wasSentOnRadio()
+          && chunk.getHeardCount() <= chunk.getRank()
+          && nowUs - chunk.getDiscoveredUs() > MIN_SHARING_AGE_US) {
+        addPart(parts, chunk, chunk.getRank());
+      }
+    }
   }
 
   private List<Part> findParts(SymbolRequest request) {
@@ -226,10 +267,12 @@ final class RequestResponder {
       }
       if (isRadio && chunk.getHeader().isLong()) {
         keyframes.supply(answer.requester(), chunk, part.count());
-      } else if (chunk.isComplete()) {
+      } else if (chunk.isComplete() || isRadio) {
         queue.repair(chunk, egress, count, nowUs);
       }
-      if (!isImminent && chunk.getLayer() == 0) {
+      if (!isImminent
+          && chunk.getLayer() == 0
+          && (chunk.isComplete() || chunk.getHeader().isLong())) {
         deficit = Math.max(deficit, (double) part.count() / chunk.getHeader().getSymbolCount());
       }
     }

@@ -5,8 +5,11 @@ import static org.guardmesh.core.transport.TransportFixture.DOWNSTREAM_ID;
 import static org.guardmesh.core.transport.TransportFixture.FEED;
 import static org.guardmesh.core.transport.TransportFixture.OWN_ID;
 import static org.guardmesh.core.transport.TransportFixture.SIBLING_ID;
+import static org.guardmesh.core.transport.TransportFixture.UPSTREAM_ID;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.guardmesh.core.transport.TestChunk;
 import org.guardmesh.core.transport.TransportFixture;
 import org.guardmesh.core.transport.message.ChunkHeader;
 import org.guardmesh.core.transport.message.Symbol;
@@ -25,6 +28,26 @@ class RequestResponderTest {
   @BeforeEach
   void overhearChunks() {
     node.sendChunks(0, 3);
+  }
+
+  @Test
+  void holderOfAStalledIncompleteChunkSharesItsSymbolsOnce() {
+    TestChunk incomplete = node.createChunk(20, 4);
+    node.sendSymbols(UPSTREAM_ID, incomplete, 1, 77);
+    node.runForMs(100);
+    List<List<Integer>> answers = new ArrayList<>();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      node.send(DOWNSTREAM_ID, Requests.createOpen(new Deficit(0, 20, 2)));
+      node.runForMs(200);
+      List<Symbol> symbols = node.takeMessages(Symbol.class);
+      symbols.forEach(
+          symbol ->
+              assertThat(symbol.getPayload()).isEqualTo(incomplete.getPayload(symbol.getIndex())));
+      answers.add(symbols.stream().map(Symbol::getIndex).toList());
+    }
+
+    assertThat(answers).containsExactly(List.of(), List.of(1, 77), List.of());
   }
 
   @Test
