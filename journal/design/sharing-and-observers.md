@@ -15,7 +15,8 @@ A police liaison needed a full screen, which could resolve an emergency and susp
 A screen also acts without an operator, and each such job had to be taken from the observer, or its records would be rejected and its chain would stall: publishing confirmations, expiring records, repeating the list of pins, and ending dispatches.
 Two elections by lowest ID also had to skip it. The screen that sends command's demands carries the pins of all, so an observer with the lowest ID would have lost them. A confirmation would have waited 1 s for each observer.
 
-The price is that an observer's receipt counts as delivery to command. A receipt stops at the first screen, so changing that means changing how receipts travel. An observer on the LAN passes each alert on at once, and the manual requires it to be there.
+At first an observer's receipt counted as delivery to command, on the assumption that a wall on its LAN has the alert at once. An independent test killed both walls, and a guard read "delivered" while only the police had the emergency.
+An observer now witnesses like a guard, and reports no talker as heard. It is still a root of the command gradient, so `command_reachable` is true while it alone runs.
 
 ## The share
 
@@ -25,7 +26,7 @@ A new emergency reopens a closed incident, and must not resume its share. Compar
 Counting alerts, as an outcome does, would end the share of an incident that grows. The screens therefore write an `unshare` when an incident closes, in the turns in which they end its dispatches. That also dates the end in the report.
 
 The gateway keeps no queue. It derives the markers from the node's state each second, and sends the differences, so a reconnection sends the present and never a position from before the end of a share.
-A node that is catching up may have a share without its end, so it starts none.
+A node that is catching up may have a share without its end, so it starts none. The same test showed a cut-off screen refreshing a withdrawn incident indefinitely; its markers now go stale.
 
 A video URL with an ordinary account would have given every TAK user all cameras for good. The RTSP server's `access: shared` ties the account to the share.
 

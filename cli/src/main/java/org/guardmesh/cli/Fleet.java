@@ -130,7 +130,7 @@ final class Fleet {
     return Json.createObject(
         "id", member.get("id"),
         "name", member.get("name"),
-        "role", member.get("role"),
+        "role", Boolean.TRUE.equals(member.get("observer")) ? "observer" : member.get("role"),
         "version", contact.get("version"),
         "roster_version", contact.get("roster_version"),
         "battery_percent", contact.get("battery_percent"),

@@ -75,6 +75,15 @@ public final class Gateway implements AutoCloseable {
                 connectors.put(key, root.getMapping(key, parser));
               }
             });
+    if (connectors.get("tak") instanceof TakConnector tak
+        && connectors.get("rtsp") instanceof RtspConnector rtsp) {
+      String login = tak.findVideoLogin();
+      if (login != null && !rtsp.isSharedLogin(login)) {
+        throw root.createError(
+            "tak",
+            "every TAK user reads video_url, so it must have the name and password of an rtsp user with 'access: shared'");
+      }
+    }
     return new Gateway(readNodeSettings(file, root), connectors);
   }
 

@@ -56,6 +56,15 @@ public final class RtspConnector implements Connector {
     this.settings = settings;
   }
 
+  /** Returns whether {@code login} is {@code USER:PASSWORD} of a user with shared access. */
+  public boolean isSharedLogin(String login) {
+    return settings.usersByName().values().stream()
+        .anyMatch(
+            user ->
+                user.access() == RtspSettings.Access.SHARED
+                    && login.equals(user.name() + ":" + user.password()));
+  }
+
   @Override
   public void start(EventLoop loop, NodeSettings node) throws IOException {
     FeedHub feedHub = new FeedHub(loop, node, settings);

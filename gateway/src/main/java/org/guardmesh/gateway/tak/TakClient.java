@@ -127,6 +127,9 @@ final class TakClient extends ChannelInboundHandlerAdapter {
     }
     String message =
         cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage();
+    if (message.startsWith("Received fatal alert")) {
+      return "the server refuses the connection (" + message + "); check client_keystore";
+    }
     return cause instanceof GeneralSecurityException
         ? "the server's certificate is refused ("
             + message

@@ -18,10 +18,12 @@ import org.guardmesh.node.config.GeoReference;
 import org.guardmesh.node.config.NodeSettings;
 import org.guardmesh.node.doctor.Doctor.Finding;
 import org.guardmesh.node.doctor.Doctor.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the incidents that command shares to a TAK server, as Cursor on Target over TLS. */
 public final class TakConnector implements Connector {
   private static final long POLL_INTERVAL_MS = 1_000;
+  private static final long MAX_SYNC_AGE_MS = 10_000;
   private static final String ORIGIN_ERROR =
       "the node's configuration needs "
           + GeoReference.KEY
@@ -34,6 +36,11 @@ public final class TakConnector implements Connector {
 
   public TakConnector(TakSettings settings) {
     this.settings = settings;
+  }
+
+  /** Returns {@code USER:PASSWORD} of the video URL, if it has them. */
+  public @Nullable String findVideoLogin() {
+    return settings.videoUrl() == null ? null : settings.videoUrl().getUserInfo();
   }
 
   @Override
@@ -112,12 +119,21 @@ public final class TakConnector implements Connector {
     private void pollIncidents() {
       if (!isPolling && connection.isConnected()) {
         isPolling = true;
-        connection.call("get_incidents", Map.of("closed_limit", 0), this::onIncidents);
+        connection.call("get_status", Map.of(), this::onStatus);
       }
     }
 
-    private void onIncidents(JsonNode reply) {
-      boolean isCurrent = reply.at("/result/current").asBoolean();
+    /** A screen that is cut off or revoked cannot learn that a share has ended. */
+    private void onStatus(JsonNode reply) {
+      boolean isInContact =
+          !reply.at("/result/revoked").asBoolean()
+              && reply.at("/result/alerts_sync_age_ms").asLong(Long.MAX_VALUE) <= MAX_SYNC_AGE_MS;
+      connection.call(
+          "get_incidents", Map.of("closed_limit", 0), list -> onIncidents(list, isInContact));
+    }
+
+    private void onIncidents(JsonNode reply, boolean isInContact) {
+      boolean isCurrent = isInContact && reply.at("/result/current").asBoolean();
       List<JsonNode> incidents =
           reply
               .at("/result/incidents")

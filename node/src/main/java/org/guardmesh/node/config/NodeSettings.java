@@ -59,6 +59,10 @@ public record NodeSettings(
       throw new InputException(
           credentialsFile + " is enrolled as an observer, which may not set record");
     }
+    if (member.isObserver() && interfaces.radioInterface() != null) {
+      throw new InputException(
+          credentialsFile + " is enrolled as an observer, which may not set radio_interface");
+    }
     checkRole(member.role());
   }
 

@@ -48,6 +48,10 @@ public final class RosterFile {
       if (member.role().isFixedRadio() && !row.getBoolean("radio")) {
         throw row.createValueError("radio", "true for a repeater or wired_radio");
       }
+      if (member.isObserver() && row.getBoolean("radio")) {
+        throw row.createValueError(
+            "radio", "false for an observer, which is only on command's LAN");
+      }
       if (member.role().isFixedRadio() && !member.talkgroups().isEmpty()) {
         throw row.createValueError(
             "talkgroups",

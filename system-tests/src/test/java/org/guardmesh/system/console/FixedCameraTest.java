@@ -76,6 +76,7 @@ class FixedCameraTest extends VenueTestBase {
     wall.waitForText(selectTile(LOCKED), "401 Unauthorized");
     wall.selectOption("#fixed-cameras", String.valueOf(GATE));
     wall.waitForCount(selectTile(GATE) + "[data-state=live]", 1);
+    wall.waitForCount(selectTile(GATE) + " [data-slot=pin]", 0);
     wall.click(selectTile(GATE) + " [data-slot=show]");
     wall.selectOption("#show-zone", "south");
     wall.hold("#send-show");

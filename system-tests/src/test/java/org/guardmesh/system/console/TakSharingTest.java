@@ -12,6 +12,8 @@ import static org.guardmesh.system.console.ZoneVenue.JOSE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -101,6 +103,49 @@ class TakSharingTest extends VenueTestBase {
       assertThat(lines.subList(lineCount, lines.size())).allMatch(line -> line.contains(otherId));
       assertThat(String.join("", lines)).doesNotContain("secret", "Ben", "José", "north");
     }
+  }
+
+  @Test
+  void screenThatIsCutOffLetsItsMarkersGoStale() throws Exception {
+    try (Gateway gateway = readGateway("client.p12", "takserver", "server.pem")) {
+      gateway.start();
+      venue.submit(
+          CONTROL,
+          "kind",
+          "incident",
+          "type",
+          "share",
+          "subject",
+          venue.raiseEmergency(BEN, "fight"));
+      waitForRemarks("Shared");
+
+      for (int id = ANA; id <= CONTROL; id++) {
+        venue.nodes.stopNode(id);
+      }
+      Waits.waitUntil(
+          "it is cut off",
+          () -> venue.call(BACKUP, "get_status").path("alerts_sync_age_ms").asLong() > 12_000);
+      int lineCount = server.getLines().size();
+      Waits.waitUntil(
+          "a refresh is overdue",
+          () -> venue.call(BACKUP, "get_status").path("alerts_sync_age_ms").asLong() > 24_000);
+
+      assertThat(server.getLines()).hasSize(lineCount);
+    }
+  }
+
+  @Test
+  void refusesAVideoUrlThatOpensEveryCamera() throws IOException {
+    readGateway("client.p12", "takserver", "server.pem");
+    Path nodeFile = venue.nodes.getConfigFile(BACKUP);
+    String yaml =
+        Files.readString(nodeFile.resolveSibling("gateway.yaml"))
+            + "rtsp: {users: [{name: police, password: pass&word, access: %s}]}";
+
+    Gateways.readGateway(nodeFile, yaml.formatted("shared"));
+
+    assertThatThrownBy(() -> Gateways.readGateway(nodeFile, yaml.formatted("all")))
+        .hasMessageContaining("access: shared");
   }
 
   @Test

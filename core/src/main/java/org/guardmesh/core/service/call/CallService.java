@@ -83,6 +83,7 @@ public final class CallService {
 
   private boolean mayCall(int peerId) {
     return directory.getRoster().findMember(peerId) != null
+        && !directory.isObserver(peerId)
         && directory.mayTalk(context.getDeviceId(), Talkgroups.getCallName(peerId));
   }
 

@@ -275,6 +275,8 @@ public final class VoiceService implements VoiceApi, Transport.Listener {
         isMonitoring && claims.countAlive() <= MAX_MONITORED_TALKER_COUNT,
         talkgroups.stream().map(VoiceInterest::hashLabel).collect(Collectors.toSet()),
         players.entrySet().stream()
+            // A talker must not take an observer for command.
+            .filter(entry -> !keyring.getDirectory().isObserver(context.getDeviceId()))
             .filter(entry -> isSelected(entry.getKey()) && entry.getValue().isHeard())
             .map(entry -> entry.getKey().getSource())
             .collect(Collectors.toSet()));

@@ -16,6 +16,7 @@ import org.guardmesh.core.platform.Position;
 import org.guardmesh.core.platform.RefusedException;
 import org.guardmesh.core.platform.Role;
 import org.guardmesh.core.routing.Flooder;
+import org.guardmesh.core.service.alert.AlertApi;
 import org.guardmesh.core.service.alert.AlertApi.Draft;
 import org.guardmesh.core.service.alert.AlertApi.Kind;
 import org.guardmesh.core.service.alert.record.AlertRecord;
@@ -23,6 +24,7 @@ import org.guardmesh.core.service.alert.record.ChainId;
 import org.guardmesh.core.service.alert.record.RecordBody;
 import org.guardmesh.core.service.alert.record.RecordId;
 import org.guardmesh.core.service.alert.record.RecordPolicy;
+import org.guardmesh.core.service.voice.Audience;
 import org.guardmesh.core.service.voice.VoiceFrame;
 import org.guardmesh.core.testing.SessionClient;
 import org.guardmesh.core.testing.TestDevice;
@@ -155,6 +157,36 @@ class ObserverTest {
         .filteredOn(entry -> entry.content().kind() == Kind.CONFIRMED)
         .singleElement()
         .matches(entry -> entry.sender() == SCREEN_ID);
+  }
+
+  @Test
+  void guardIsNotToldThatCommandHasWhatOnlyAnObserverHas() throws RefusedException {
+    network.connect(Medium.LAN, observerDevice, screenDevice, null);
+    runForMs(15_000);
+    AlertApi alerts = guard.getNode().getAlerts();
+
+    String id = alerts.submitAlert(createDraft(Kind.ALERT, ""));
+    guard.getSession().pressTalk("north", false);
+    for (int number = 0; number < 250; number++) {
+      runForMs(FRAME_MS);
+      guard
+          .getSession()
+          .sendVoice("north", new VoiceFrame(number, guardDevice.getTimeUs(), new byte[40]));
+    }
+
+    assertThat(observer.getNode().getAlerts().readAlerts("", 10)).hasSize(1);
+    assertThat(alerts.getAlertStatus(id)).isNotEqualTo(AlertApi.Status.DELIVERED);
+    assertThat(observer.getSpeech()).isNotEmpty();
+    assertThat(guard.getAudiences())
+        .isNotEmpty()
+        .noneMatch(audience -> audience.command() == Audience.Command.LISTENING);
+    network.connect(Medium.LAN, observerDevice, screenDevice, TestNetwork.Link.CLEAN);
+    runForMs(20_000);
+    assertThat(alerts.getAlertStatus(id)).isEqualTo(AlertApi.Status.DELIVERED);
+
+    String nextId = alerts.submitAlert(createDraft(Kind.ALERT, ""));
+    runForMs(2_000);
+    assertThat(alerts.getAlertStatus(nextId)).isEqualTo(AlertApi.Status.DELIVERED);
   }
 
   private boolean isCameraPinned() {

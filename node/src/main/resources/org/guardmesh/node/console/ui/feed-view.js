@@ -7,6 +7,7 @@ import { fillSlots, getSlot, setState } from "./dom.js";
 
 const LABEL_INTERVAL_MS = 500;
 const LAYER_LABELS = ["Base layer", "2 of 3 layers", "All layers"];
+const FIXED_CAMERA_LAYER_LABELS = ["Base layer", "All layers", "All layers"];
 /** @type {Record<string, string>} */
 const REASON_LABELS = {
   stale: "video is delayed or lost",
@@ -70,7 +71,7 @@ export class FeedView {
     this.#stillCanvas.hidden = !hasStill;
     setState(this.#root, hasStill ? "still" : (blankReason ?? "live"));
     const videoLabel = quality
-      ? `${LAYER_LABELS[quality.layer]} · ${formatAge(quality.ageMs)}`
+      ? `${(isFixedCamera(this.#source) ? FIXED_CAMERA_LAYER_LABELS : LAYER_LABELS)[quality.layer]} · ${formatAge(quality.ageMs)}`
       : "";
     fillSlots(this.#root, {
       name: this.#name ?? describeSource(this.#session, this.#source),

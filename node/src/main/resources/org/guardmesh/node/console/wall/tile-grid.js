@@ -77,7 +77,7 @@ export function createTileGrid(session, state, selection) {
       const isPinned = state.pinnedSources.has(source);
       root.classList.toggle("emergency", emergencySources.has(source));
       root.classList.toggle("pinned", isPinned);
-      fillSlots(root, { pin: isPinned ? "Unpin" : "Pin" });
+      fillSlots(root, { pin: !isFixedCamera(source) && (isPinned ? "Unpin" : "Pin") });
       setDisabled(getSlot(root, "close"), !selection.isClosable(source));
     }
     container.style.setProperty(
@@ -153,7 +153,6 @@ export function createTileGrid(session, state, selection) {
   /** @param {number} source */
   function createTile(source) {
     const root = cloneTemplate("tile");
-    getSlot(root, "pin").hidden = isFixedCamera(source);
     getSlot(root, "pin").onclick = () => requestPin(source, !root.matches(".pinned"));
     getSlot(root, "close").onclick = () => selection.close(source);
     bindEnlargement(root, getSlot(root, "enlarge"));

@@ -107,17 +107,12 @@ public final class AlertService implements AlertApi {
             listener,
             confirmationTable,
             outbox);
-    retention =
-        new Retention(
-            context,
-            log,
-            replicator,
-            outbox,
-            urgentAlerts,
-            context.getConfig().role() == Role.SCREEN
-                && !keyring.getDirectory().isObserver(context.getDeviceId()));
+    // An observer witnesses a save like a guard, and confirms no delivery.
+    boolean isScreen =
+        context.getConfig().role() == Role.SCREEN
+            && !keyring.getDirectory().isObserver(context.getDeviceId());
+    retention = new Retention(context, log, replicator, outbox, urgentAlerts, isScreen);
     StormReceipts stormReceipts = new StormReceipts(context, flooder, keyring, replicator);
-    boolean isScreen = context.getConfig().role() == Role.SCREEN;
     Witness witness =
         new Witness(context, link, router, peers, keyring, log, replicator, tracker::onReceipt);
     FloodedQueryResponder responder = new FloodedQueryResponder(context, flooder, keyring, witness);

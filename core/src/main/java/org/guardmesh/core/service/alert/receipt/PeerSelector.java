@@ -108,7 +108,7 @@ public final class PeerSelector {
   List<Integer> listRadioScreenIds(int count) {
     return link.getNeighbors(Medium.RADIO).stream()
         .map(Neighbor::getId)
-        .filter(keyring::isCommand)
+        .filter(keyring::hasAuthority)
         .limit(count)
         .collect(Collectors.toList());
   }
@@ -123,7 +123,7 @@ public final class PeerSelector {
         .filter(
             route ->
                 route.destination() != context.getDeviceId()
-                    && keyring.isCommand(route.destination()))
+                    && keyring.hasAuthority(route.destination()))
         .collect(Collectors.toList());
   }
 
@@ -145,7 +145,7 @@ public final class PeerSelector {
       return MAX_SCORE;
     }
     // One screen's receipt is enough, and also confirms delivery.
-    int bonus = keyring.isCommand(neighbor.getId()) ? Neighbor.UNIT_COST : 0;
+    int bonus = keyring.hasAuthority(neighbor.getId()) ? Neighbor.UNIT_COST : 0;
     return Math.min(neighbor.getCost(), MAX_SCORE) - bonus;
   }
 }

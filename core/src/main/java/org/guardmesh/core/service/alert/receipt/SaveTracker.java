@@ -179,7 +179,7 @@ public final class SaveTracker implements AlertLog.Observer {
       }
       int count = Math.min(head.sequence(), progress.chain.getPublishedCount());
       progress.addWitness(signer, count);
-      updateProgress(progress, keyring.isCommand(signer) ? count : 0);
+      updateProgress(progress, keyring.hasAuthority(signer) ? count : 0);
     }
   }
 
@@ -234,7 +234,7 @@ public final class SaveTracker implements AlertLog.Observer {
   }
 
   private boolean isUseful(Progress progress, int signer, int count) {
-    boolean isCommand = keyring.isCommand(signer);
+    boolean isCommand = keyring.hasAuthority(signer);
     return count > (isCommand ? progress.deliveredCount : progress.savedCount)
         && signer != context.getDeviceId()
         && peers.isWitness(signer);

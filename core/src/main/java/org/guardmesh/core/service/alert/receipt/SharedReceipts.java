@@ -80,8 +80,8 @@ final class SharedReceipts implements AlertLog.Observer {
 
   /** Omits the heads that enough other devices have covered. No guard can replace a screen. */
   void onOtherReceipt(Receipt receipt) {
-    if (keyring.isCommand(context.getDeviceId())
-        && !keyring.isCommand(receipt.signed().getSigner())) {
+    if (keyring.hasAuthority(context.getDeviceId())
+        && !keyring.hasAuthority(receipt.signed().getSigner())) {
       return;
     }
     for (RecordId id : receipt.heads()) {

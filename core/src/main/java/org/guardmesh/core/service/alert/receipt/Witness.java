@@ -134,7 +134,9 @@ public final class Witness implements AlertLog.Observer {
       enqueue(request.head(), () -> forward(new ReceiptReply(path, signReceipt(request.head()))));
 
       if (!writer.isFailing()) {
-        remainingCount = role == Role.SCREEN ? 0 : remainingCount - 1;
+        boolean isCommand =
+            role == Role.SCREEN && !keyring.getDirectory().isObserver(context.getDeviceId());
+        remainingCount = isCommand ? 0 : remainingCount - 1;
       }
     }
     if (remainingCount > 0) {
