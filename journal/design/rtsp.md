@@ -29,7 +29,7 @@ They are now left out of both. A camera that guards watch still shows in the met
 **Always encode again.** Passing a camera's H.264 through would save CPU, but it has no layers to shed, its bit rate is the installer's choice, and a camera ignores keyframe requests: at a keyframe interval of 2 to 4 s, most joins miss the cache.
 One path through ffmpeg also takes H.265 and MJPEG. This also made the node's depacketizers unnecessary here.
 
-**Credentials.** A URL on ffmpeg's command line is readable by every local user, so it goes in as an `ffconcat` script on a pipe. ffmpeg quotes the URL in its errors ("Impossible to open 'rtsp://cam:bad@...'"), and cameras also take passwords in the path or query.
+**Credentials.** A URL on ffmpeg's command line is readable by every local user, so it goes in as an `ffconcat` script on a pipe. ffmpeg quotes the URL in its errors (`Impossible to open ...`), and cameras also take passwords in the path or query.
 Redaction would have to know every form. Only the messages that consist of ffmpeg's own words are passed on.
 
 ## The server
