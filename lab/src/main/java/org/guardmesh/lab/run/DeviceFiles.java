@@ -1,7 +1,9 @@
 package org.guardmesh.lab.run;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -68,9 +70,19 @@ record DeviceFiles(Path directory) {
     }
   }
 
+  /** Skips what a running node deletes or renames during the copy. */
   private static void copyTree(Path source, Path target) throws IOException {
-    for (Path path : listTree(source, Comparator.naturalOrder())) {
-      Files.copy(path, target.resolve(source.relativize(path)));
+    try {
+      Files.copy(source, target);
+      if (Files.isDirectory(target)) {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(source)) {
+          for (Path entry : entries) {
+            copyTree(entry, target.resolve(source.relativize(entry)));
+          }
+        }
+      }
+    } catch (NoSuchFileException removed) {
+      // The node's disk no longer has it either.
     }
   }
 
