@@ -74,3 +74,57 @@ One run each, on 32 cores of an AMD EPYC virtual machine, a little before 83ef15
 
 **A mass emergency does not fit one machine.** On 13 hosts a node of that scenario takes 9% of a core over the run, and an estimated twice that at the peak: some 45 cores, before the emulator. Nodes starved until their sockets overflowed, which each run said during the presses.
 No alert was lost or late. Waking nodes less often [gains little](node-on-a-battery.md), so the next step is the cost of a received frame.
+
+## The whole venue
+
+2,462 processes on 113 hosts, with `--dedicated-arbiter`. No run kept the lag p99 under 5 ms, so all times are too high by an unknown part.
+
+| Commit | Run | Lag p99; transit p50 and p99, ms | Promises | Join p99, ms | Freeze p99, ms |
+|---|---|---|---|---:|---:|
+| 83ef15a3 | `match-night-field`, seed 1 | 7.9; 2.4, 31 | Held | 319 | 1,188 |
+| 9e6c7369 | Seed 1 | 14; 4.0, 49 | Held, but for a lost host of 9 screens | 327 | 1,080 |
+| | Seed 2 | 18; 3.6, 52 | Held | 331 | 1,275 |
+| | Seed 3 | 15; 3.8, 47 | Held | 1,484 | 998 |
+
+| Commit | `pemberton-25-presses` | Lag p99, ms | Promises | Pinned feed's last screen, ms | Served and visible of 16 | Speech |
+|---|---|---:|---|---:|---|---:|
+| 83ef15a3 | As it is | 18 | Held | 629 | 3, 11 | 0.91 |
+| | South post's hosts lose power | 11 | Held | 164 | 2, 7 | 0.94 |
+| 9e6c7369 | As it is | 35 | Held | 233 | 3, 6 | 0.92 |
+| | South post's hosts lose power | 32 | `voice_stale` once | 276 | 5, 10 | 0.96 |
+| fb53f2fd | Simulated, without the south post's alerts | | Held | Not read | 11 and 17 of 17 | 1.00 |
+
+- No run lost a connection between two living hosts, or a datagram in the emulator's sockets.
+- **The power loss** took seven hosts with 106 devices, at 17 s. The promises are those of the other devices. All 36 and 37 saved alerts reached all 2,355 surviving clients; 9 and 10 of them came from the lost post.
+  Every north screen had a newer frame of the first feed after 0.24 and 0.14 s, and of the pinned feed, which is beside the south post, after 2.4 and 1.8 s.
+- The stale frame was 424 ms old, on a host that lost 83% of a second to its hypervisor and lagged by 930 ms. It was not traced further.
+- **A crisis serves far fewer feeds than in simulation.** A hop takes 5 ms more, and 40 to 67 at p99. At 83ef15a3 the nodes sent seven times the simulation's repair requests, and forwarded 2.6 times its floods.
+- The host of seed 1 ended 3 ms after time 0, and its log was not kept. The harness then copies each running node's disk, and a file that vanished meanwhile ended the run. That is fixed, but is only the likely cause.
+
+**Choosing the machines failed.** At 83ef15a3, all 17 viewers that froze for over 0.8 s were on three hosts that lost 54 to 69% of a second. For 9e6c7369 a 13 s test picked 12 hosts to replace.
+In each main run 29 to 35 hosts then still lost half of a second, many of which had passed the test. They had 14 of 16, 24 of 68 and 12 of 12 of those viewers. So the two commits cannot be compared, and question 3 is open.
+
+### Where the time goes
+
+`timing.json` of the three runs of `match-night-field` at 9e6c7369, as ranges over the nine fights, in ms. The limit is the median viewer's, by [the formula](../../docs/reference/scenarios.md#the-limit-of-a-join).
+
+| Phase | Half | 90% | 99% | Last | Long tail | Limit |
+|---|---|---|---|---|---|---|
+| Alert saved |  |  |  | 23-267 |  |  |
+| Alert shown, 2,460 devices | 80-214 | 113-265 | 285-895 | 462-2,652 | 349-2,516 |  |
+| Request to first frame, 150 guards | 3-821 | 15-1,037 | 170-1,205 | 188-1,251 | 99-895 | 18-26 |
+| Request to first frame, 60 screens | 35-1,194 | 221-1,484 | 255-1,502 | 255-1,502 | 18-88 | 61-87 |
+
+| Event loops of the fastest 90% of the viewers, during their own joins | % of the time |
+|---|---|
+| Computing | 11-21 |
+| In the kernel, which includes sending | 2-3 |
+| Waiting for a core | 10-23 |
+| **Waiting for a datagram or a timer** | **54-75** |
+
+An event loop does not wait for the disk, and the storage thread was not measured. In a crisis, the wait for a core rises to 18-52%.
+
+In 5 fights the last viewer was a guard that had just restarted, with a cold JVM. In 4 it was a screen 13 to 18 hops away, at 4 to 21 times its limit.
+In the third fight of seed 3 the screens' first keyframe was captured late, and most guards waited too. That camera's host lost 73% of a second at some time, and saved its alert only after 267 ms. The other eight fights' last screens took 255 to 425 ms.
+
+**What stands in the way** of a join p99 of 300 ms is the transit: 18 hops of 3.6 to 4 ms are about 70 ms at the median, with a tail at each hop. Machines with dedicated cores on a plain LAN would show what remains.

@@ -2,7 +2,7 @@
 
 A guard raises an alert and starts the camera. The 150 nearest guards and the screens ask for the feed at random times in the next 500 ms.
 
-**The full size was only simulated.** Real processes ran at a tenth of it, 245 devices, on one AMD EPYC machine of 32 cores. No cluster was used.
+[crisis-on-processes.md](crisis-on-processes.md#where-the-time-goes) has the later table of 2,462 real processes. **Here the full size was only simulated.** Real processes ran at a tenth of it, 245 devices, on one AMD EPYC machine of 32 cores. No cluster was used.
 
 | | `match-night-field`, 2,462 devices, simulated time | `sector-field`, 245 processes, wall-clock time |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Version 0.5.0 on the field profile
 
-[running.md](../../docs/internals/running.md#results) has the current figures. At f3445ac, on 65 machines and without real-time priority, the lag p99 was 33 to 62 ms, the join p99 0.9 to 3.8 s and the freeze p99 1.5 to 2.1 s.
+[crisis-on-processes.md](crisis-on-processes.md#the-whole-venue) has later figures. Commit 1255d5ed measured a join p99 of 396, 290 and 391 ms on 113 machines, and a freeze p99 of 460, 431 and 1,712 ms. At f3445ac, on 65 machines and without real-time priority, the lag p99 was 33 to 62 ms, the join p99 0.9 to 3.8 s and the freeze p99 1.5 to 2.1 s.
 A run that lost a host of 24 devices kept every promise; it has not been repeated. The machine count, the harness and the media path then changed together, so their shares of the gain are unknown.
 
 With [each host's own model](field-hosts.md), `match-night-field` runs to its end, which it could not in 0.4.0. Its timings are still not valid.
