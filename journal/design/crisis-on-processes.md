@@ -127,4 +127,4 @@ An event loop does not wait for the disk, and the storage thread was not measure
 In 5 fights the last viewer was a guard that had just restarted, with a cold JVM. In 4 it was a screen 13 to 18 hops away, at 4 to 21 times its limit.
 In the third fight of seed 3 the screens' first keyframe was captured late, and most guards waited too. That camera's host lost 73% of a second at some time, and saved its alert only after 267 ms. The other eight fights' last screens took 255 to 425 ms.
 
-**What stands in the way** of a join p99 of 300 ms is the transit: 18 hops of 3.6 to 4 ms are about 70 ms at the median, with a tail at each hop. Machines with dedicated cores on a plain LAN would show what remains.
+**What stands in the way** of a join p99 of 300 ms: restarted guards, who take up to 947 ms against a limit of 150, and the transit, which is about 70 ms over 18 hops at the median and has a tail at each. Machines with dedicated cores on a plain LAN would show what remains.

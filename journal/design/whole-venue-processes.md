@@ -2,7 +2,21 @@
 
 ## Version 0.5.0 on the field profile
 
-[crisis-on-processes.md](crisis-on-processes.md#the-whole-venue) has later figures. Commit 1255d5ed measured a join p99 of 396, 290 and 391 ms on 113 machines, and a freeze p99 of 460, 431 and 1,712 ms. At f3445ac, on 65 machines and without real-time priority, the lag p99 was 33 to 62 ms, the join p99 0.9 to 3.8 s and the freeze p99 1.5 to 2.1 s.
+[crisis-on-processes.md](crisis-on-processes.md#the-whole-venue) has later figures. Commit 1255d5ed recorded these, with the simulated ones in parentheses:
+
+| Run | Machines | Lag p99, ms | Join p99, ms | Freeze p99, ms | Feeds served |
+|---|---:|---|---|---|---|
+| `match-night-field`, 2,462 processes, seeds 1, 2 and 3 | 113 | 8.1, 5.4, 10.4 | 396, 290, 391 | 460, 431, 1,712 | 3 of 3 |
+| Night 7002 | 26 | 7.8 | 588 (299) | 1,080 (491) | 3 (3) of 3 |
+| Night 7003 | 30 | 5.4 | 448 (401) | 992 (892) | 6 (6) of 6 |
+| Night 7004 | 40 | 6.3 | Never (never) | 985 (670) | 11 (11) of 14 |
+
+Seeds 1 and 2 met every `require` limit. Seed 3, in which the emulator stalled for 631 ms, missed the freeze limit. On the whole venue, a node took 4.9% of a core and 74 MB on average,
+and the hosts delivered 5 to 6% fewer frames than one model.
+
+In a power loss of 245 loaded nodes on 16 machines, none of 346 saved alerts was lost. Restarted without a working radio, each guard still had all that it had shown.
+
+At f3445ac, on 65 machines and without real-time priority, the lag p99 was 33 to 62 ms, the join p99 0.9 to 3.8 s and the freeze p99 1.5 to 2.1 s.
 A run that lost a host of 24 devices kept every promise; it has not been repeated. The machine count, the harness and the media path then changed together, so their shares of the gain are unknown.
 
 With [each host's own model](field-hosts.md), `match-night-field` runs to its end, which it could not in 0.4.0. Its timings are still not valid.
