@@ -54,4 +54,7 @@ Netty has the RTSP codec, and the node has the packetizers, so MediaMTX as a req
 
 ## Not done
 
+32 outputs of 32 different feeds are not shown. With `-Dfeeds=32 -Dkbps=300` on two cores, the benchmark delivered 3 to 16% of the frames and was stopped after 200 s.
+The gateway used 3% of a core, so the likely limit is the one JVM in which 33 nodes each receive every feed on the LAN. It needs more cores.
+
 Audio, RTSP over TLS or UDP, ONVIF discovery, and pins or stills of fixed cameras. No scenario action publishes a fixed camera, so its fan-out is tested on a chain of nodes, and not in a simulated crowd.
