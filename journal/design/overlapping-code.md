@@ -92,3 +92,9 @@ Three strips and fields of 260 to 330 guards, with six feeds that only command w
 | Later feeds get longer limits, and an age budget of 900 ms | 12,657 | 137 |
 
 The linear curve saves the most for its delay: 13% of the frames for 37 ms. Voice, pinned feeds and awaited keyframes keep the old curve.
+
+## Tests that failed on the way
+
+- `CorridorRefusalTest` reported a live source as `unreachable` for 5.5 s, because the overloaded path lost its probes. The source's announcements kept arriving, so they now count as answers.
+- On seed 4 of `overload-no-signals`, an alert took 850 ms under the jam of 90%. The talker yielded to it, as designed, and its release came before its backoff of 1 to 2 s had ended. The limit allows no such press.
+  **Nothing was changed for it.** The seed passes again since unrelated changes altered its history, so the test can fail after any protocol change.
