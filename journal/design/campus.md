@@ -72,4 +72,16 @@ Without wired radios, link state's bytes fell from 477 to 292 MB. A run takes ab
 
 The cause of the roll call's loss was not traced. The likely one is the control class's budget, a tenth of the airtime shared among a node's neighbors, which is about 10 kB/s in an arena.
 The routed reports of both posts take one path at about that rate, and area floods wait behind them: without wired radios, 52,742 area records were repaired, against 4,348 with linked LANs.
-[A patch](campus-bulk-class.patch), for e8ca7e27, moves both to the bulk class. It has not been run at full size.
+
+The failed routes were reproduced with 3,000 guards and a scope of 240 records, where a third of the traces circled on a LAN. A wired landmark's best path led to a landmark on its own LAN, and back through its own record,
+which was cheaper than its link state. A LAN hop costs only 1, so nothing outweighed that.
+
+[A patch](campus-unlinked-lans.patch), for e8ca7e27, excludes a node from its own paths, and moves the routed reports and the area floods to the bulk class. It changes nothing where there are no areas.
+
+| 3,000 guards, unlinked, scope of 240 | Worst trace | Worst roll call |
+|---|---|---|
+| Without the patch | 0.998 | 0.955 |
+| The bulk class alone | 0.64 | 1.0 |
+| The whole patch, to 30 s after boot | 0.998 | 1.0 |
+
+The loop shows in some runs only, so the last row does not prove the fix. The patch is not merged: it needs a test of that loop, and a run at full size.
