@@ -36,7 +36,8 @@ Served feeds of 14 on ordinary nights 2, 14, 17 and 20, each run once. A change 
 | Feeds that their guards lack come last; a clock bound from the mesh; fewer keyframe requests | 7 | 11 | 7 | 10 | A limit of 200 ms on the queue stopped sound feeds. |
 | A limit of 750 ms, and no fourth feed while three meet a short queue | 6 | 11 | 7 | 11 | |
 
-Putting the feeds that their guards lack last gives no viewer more video: command sees one feed in place of another. It makes more incidents *served*, which is the score.
+Putting the feeds that their guards lack last gives no viewer more video: command sees one feed in place of another. It only makes more incidents *served*, which is the score, and it breaks the promise that the newest feed is refused first.
+**That rule was therefore removed again.** The paired scores below include it.
 
 ## Paired scores
 

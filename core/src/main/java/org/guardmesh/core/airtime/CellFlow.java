@@ -37,7 +37,7 @@ public final class CellFlow extends Flow {
 
   private final Runnable stateListener;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(0);
-  private boolean isPartial;
+
   private int sourceBytesPerSecond;
   private int newestSerial = -1;
   private double expectedCount = PRIOR_COUNT;
@@ -60,18 +60,9 @@ public final class CellFlow extends Flow {
     return (loss + LOSS_DEVIATION_COUNT * Math.sqrt(loss / CODED_PART_COUNT)) / (1 - loss);
   }
 
-  /**
-   * Records a request that has arrived {@code delayUs} later than the guard's fastest datagram. A
-   * feed that {@code isPartial} would still be refused to its guards, and is the last of its class.
-   */
-  public void onRequest(
-      long rank, boolean isPartial, int bytesPerSecond, long delayUs, long nowUs) {
-    this.isPartial = isPartial;
-    setRank(
-        isPartial
-            ? FlowRank.create(
-                FlowRank.getFlowClass(rank), FlowRank.MAX_START, FlowRank.getSource(rank))
-            : rank);
+  /** Records a request that has arrived {@code delayUs} later than the guard's fastest datagram. */
+  public void onRequest(long rank, int bytesPerSecond, long delayUs, long nowUs) {
+    setRank(rank);
     sourceBytesPerSecond = bytesPerSecond;
     addArrival(0, delayUs, nowUs);
   }
@@ -101,8 +92,7 @@ public final class CellFlow extends Flow {
    */
   boolean yieldsTo(CellFlow other) {
     return other.getRank() < getRank()
-        && (FlowRank.getFlowClass(other.getRank()) != FlowRank.getFlowClass(getRank())
-            || (isPartial && !other.isPartial));
+        && FlowRank.getFlowClass(other.getRank()) != FlowRank.getFlowClass(getRank());
   }
 
   void onAdmitted() {

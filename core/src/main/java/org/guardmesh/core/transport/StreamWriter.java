@@ -46,7 +46,6 @@ public final class StreamWriter {
   private long start;
   private int version;
   private boolean isOffloaded;
-  private boolean isRefusedToGuards;
 
   /** Whether an offloaded chunk has also taken the mesh, to bound this clock at command. */
   private boolean hasMeshChunk;
@@ -112,14 +111,11 @@ public final class StreamWriter {
   /**
    * After {@link #reserve}, asks for a cell if the radio refuses a stream that {@code
    * isCommandBound}.
-   *
-   * @param hasGuards whether guards ask for the stream or its previews
    */
-  public void updateOffload(boolean isCommandBound, boolean hasGuards) {
-    isRefusedToGuards = isTreeRefused() && (isRefusedToGuards || hasGuards);
+  public void updateOffload(boolean isCommandBound) {
     boolean isNeeded = isCommandBound && getRefusal() != Announcement.Refusal.NONE;
     if (isNeeded) {
-      offload.request(getRank(), isRefusedToGuards);
+      offload.request(getRank());
     }
     isOffloaded = isNeeded && offload.isAdmitted();
     admission.setOffloaded(isOffloaded);

@@ -36,14 +36,14 @@ class CellBottleneckTest {
     final CellFlow flow = new CellFlow(this::sendGrant);
     final Cell cell;
     final long rank;
-    final boolean isPartial;
+
     boolean isSending;
     double symbolCredit;
     int serial;
 
-    Feed(Cell cell, FlowClass flowClass, boolean isPartial) {
+    Feed(Cell cell, FlowClass flowClass) {
       this.cell = cell;
-      this.isPartial = isPartial;
+
       rank = FlowRank.create(flowClass, feeds.size(), feeds.size() + 1);
       feeds.add(this);
     }
@@ -80,7 +80,7 @@ class CellBottleneckTest {
     }
 
     void receiveRequest(long delayUs) {
-      flow.onRequest(rank, isPartial, SOURCE_BYTES_PER_SECOND, delayUs, nowUs);
+      flow.onRequest(rank, SOURCE_BYTES_PER_SECOND, delayUs, nowUs);
       bottleneck.add(flow);
       bottleneck.update(hasOverdueAlerts, hasBridge, nowUs);
     }
@@ -111,9 +111,9 @@ class CellBottleneckTest {
   @Test
   void queueInOneCellStopsNoFeedOfAnother() {
     addFeeds(new Cell(700), 1);
-    Feed excess = new Feed(feeds.get(0).cell, FlowClass.BASE, false);
+    Feed excess = new Feed(feeds.get(0).cell, FlowClass.BASE);
     runForS(0.3);
-    Feed other = new Feed(new Cell(20_000), FlowClass.BASE, false);
+    Feed other = new Feed(new Cell(20_000), FlowClass.BASE);
     runForS(5);
 
     assertThat(listAdmitted()).contains(other).doesNotContain(excess);
@@ -124,22 +124,22 @@ class CellBottleneckTest {
     Cell cell = new Cell(1500);
     addFeeds(cell, 3);
     runForS(10);
-    Feed pinned = new Feed(cell, FlowClass.PINNED_BASE, false);
+    Feed pinned = new Feed(cell, FlowClass.PINNED_BASE);
     runForS(6);
 
     assertThat(listAdmitted()).containsExactly(feeds.get(0), feeds.get(1), pinned);
   }
 
   @Test
-  void feedThatItsGuardsLackYieldsToANewerOneOfItsClass() {
+  void oldestFeedKeepsTheCellBesideNewerOnesOfItsClass() {
     Cell cell = new Cell(1500);
-    Feed partial = new Feed(cell, FlowClass.BASE, true);
+    Feed oldest = new Feed(cell, FlowClass.BASE);
     runForS(2);
-    assertThat(listAdmitted()).containsExactly(partial);
+    assertThat(listAdmitted()).containsExactly(oldest);
 
     addFeeds(cell, 3);
     runForS(8);
-    assertThat(listAdmitted()).hasSize(3).doesNotContain(partial);
+    assertThat(listAdmitted()).hasSize(3).contains(oldest);
   }
 
   @Test
@@ -189,7 +189,7 @@ class CellBottleneckTest {
 
   private void addFeeds(Cell cell, int count) {
     for (int index = 0; index < count; index++) {
-      new Feed(cell, FlowClass.BASE, false);
+      new Feed(cell, FlowClass.BASE);
     }
   }
 

@@ -335,7 +335,7 @@ final class Publisher {
     FlowClass flowClass = getFlowClass(nowUs);
     writer.setFlowClass(flowClass);
     writer.reserve(isWanted(nowUs));
-    writer.updateOffload(isWanted(nowUs), hasGuards);
+    writer.updateOffload(isWanted(nowUs));
     previews.update(demand.isPushed() && writer.isRefused(), nowUs);
     if ((writer.getRefusal() != announcedRefusal
             || writer.isCutOff() != isAnnouncedCutOff

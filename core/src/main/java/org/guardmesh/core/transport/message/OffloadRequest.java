@@ -9,11 +9,9 @@ import org.guardmesh.core.wire.WireWriter;
  * A source's request to send a stream that the radio has refused over its choked uplink. It goes
  * with each probe, and renews the {@link OffloadGrant}.
  *
- * @param isPartial whether the radio also refuses the stream to guards that watch it
  * @param bytesPerSecond the stream's rate without parity and headers
  */
-public record OffloadRequest(long stream, long rank, boolean isPartial, int bytesPerSecond)
-    implements Message {
+public record OffloadRequest(long stream, long rank, int bytesPerSecond) implements Message {
   public static final int MAX_BYTES_PER_SECOND = 10_000_000;
   public static final MessageType<OffloadRequest> TYPE =
       new MessageType<>(
@@ -22,7 +20,6 @@ public record OffloadRequest(long stream, long rank, boolean isPartial, int byte
               new OffloadRequest(
                   reader.readUnsigned(StreamId.BYTES),
                   reader.readUnsigned(FlowRank.BYTES),
-                  reader.readVarint(1) == 1,
                   reader.readVarint(MAX_BYTES_PER_SECOND)));
 
   @Override
@@ -34,7 +31,7 @@ public record OffloadRequest(long stream, long rank, boolean isPartial, int byte
   public void encode(WireWriter writer) {
     writer.writeUnsigned(stream, StreamId.BYTES);
     writer.writeUnsigned(rank, FlowRank.BYTES);
-    writer.writeVarint(isPartial ? 1 : 0);
+
     writer.writeVarint(bytesPerSecond);
   }
 }

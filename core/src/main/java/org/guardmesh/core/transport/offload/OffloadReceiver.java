@@ -100,11 +100,8 @@ public final class OffloadReceiver {
         sessionsByStream.computeIfAbsent(request.stream(), stream -> new Session(stream, guard));
     session.heardUs = nowUs;
     session.flow.onRequest(
-        request.rank(),
-        request.isPartial(),
-        request.bytesPerSecond(),
-        guard.getAccessDelayUs(),
-        nowUs);
+        request.rank(), request.bytesPerSecond(), guard.getAccessDelayUs(), nowUs);
+
     cell.add(session.flow);
     cell.update(port.hasOverdueAlerts(), !port.getBridges().isEmpty(), nowUs);
     session.sendGrant();

@@ -61,9 +61,9 @@ public final class OffloadSender {
   }
 
   /** Sends an {@link OffloadRequest} with the next probes. It lapses unless it is repeated. */
-  public void request(long rank, boolean isPartial) {
+  public void request(long rank) {
     int rate = (int) Math.min(OffloadRequest.MAX_BYTES_PER_SECOND, bytesPerSecond);
-    uplink.attachToProbes(new OffloadRequest(stream, rank, isPartial, rate));
+    uplink.attachToProbes(new OffloadRequest(stream, rank, rate));
   }
 
   public void onGrant(Neighbor sender, OffloadGrant newGrant) {

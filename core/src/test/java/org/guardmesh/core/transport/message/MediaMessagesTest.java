@@ -60,7 +60,7 @@ class MediaMessagesTest {
         createKeyframeSymbol(FEED, true),
         new RankReport(FEED, LAST_SEQUENCE, 48, RankReport.NO_CORRIDOR, 0xffff),
         new Prune(FEED, true),
-        new OffloadRequest(FEED, RANK, true, OffloadRequest.MAX_BYTES_PER_SECOND),
+        new OffloadRequest(FEED, RANK, OffloadRequest.MAX_BYTES_PER_SECOND),
         new OffloadGrant(FEED, 1L << 47, true, OffloadGrant.MAX_PARITY_PERCENT),
         new OffloadSymbol(FEED, Integer.MAX_VALUE, 1 << 30, 128, new byte[1400]),
         new Status(new Advert(FEED, 1, 2, true, false, false, -1, 0, -1, 0), 1_200_000),
