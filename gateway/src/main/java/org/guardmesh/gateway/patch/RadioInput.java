@@ -20,6 +20,9 @@ final class RadioInput {
 
   private static final long MAX_HELD_US = 400_000;
 
+  /** Packets that are all late for this long are no backlog: their sender has lost samples. */
+  private static final long MAX_LATE_DURATION_US = 300_000;
+
   /** Receives each frame, with the local time of its first sample. */
   interface Listener {
     void onFrame(short[] samples, long captureTimeUs);
@@ -36,6 +39,10 @@ final class RadioInput {
   private final short[] frame;
   private int frameLength;
   private long lastArrivalUs = Long.MIN_VALUE / 2;
+
+  /** When a packet last arrived within {@link #MAX_JITTER_US} of its timestamp's time. */
+  private long punctualUs;
+
   private int ssrc;
   private int lastSequence;
   private int nextTimestamp;
@@ -79,8 +86,11 @@ final class RadioInput {
       isHeld = packet.ssrc() == ssrc && captureUs - expectedUs > MAX_JITTER_US;
     } else {
       isHeld = !heldPackets.isEmpty() && expectedUs - captureUs > durationUs / 2;
-      captureUs = Math.min(captureUs, expectedUs);
+      if (nowUs - punctualUs <= MAX_LATE_DURATION_US) {
+        captureUs = Math.min(captureUs, expectedUs);
+      }
     }
+    punctualUs = nowUs - durationUs - captureUs <= MAX_JITTER_US ? nowUs : punctualUs;
     ssrc = packet.ssrc();
     lastSequence = packet.sequence();
     lastArrivalUs = nowUs;

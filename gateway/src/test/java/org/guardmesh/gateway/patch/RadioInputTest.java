@@ -28,6 +28,16 @@ class RadioInputTest {
   }
 
   @Test
+  void followsAContinuousStreamWhoseSenderLosesSamples() {
+    for (int index = 0; index < 200; index++) {
+      long arrivalMs = 1_020 + 30L * index;
+      receive(index, 20 * index, 20, arrivalMs);
+
+      assertThat(captureTimesMs.get(index)).isBetween(arrivalMs - 250, arrivalMs);
+    }
+  }
+
+  @Test
   void acceptsATalkspurtWhoseTimestampsPausedOrRestarted() {
     receive(10, 0, 20, 1_020);
     receive(11, 20, 20, 5_020);
