@@ -155,3 +155,35 @@ as the mean of seeds 1 to 3 at commit f3445ac. It counts speech delivered, so it
 |---|---:|---:|---:|---:|---:|---:|---:|
 | Served, ideal | 1.0 | 8.0 | 16.0 | 24.0 | 24.0 | 26.7 | 37.4 |
 | Served, field | 1.0 | 8.0 | 16.0 | 16.5 | 17.2 | 19.5 | 27.9 |
+
+## Random nights at 0b62c46b
+
+Simulated, on ordinary nights 21000 to 21089 and crisis nights 21000 to 21053, each run once. No night broke a promise. Only night 21039 led to a fix, and none was used for tuning.
+The crisis nights ran on 0b62c46b, and the ordinary ones on that commit with the unmerged [camera rank](first-camera-rank.md). Release 4f563c45 ran the first 54 and 42 of those nights. A figure in bold misses its limit.
+
+| Ordinary nights | Now | 4f563c45 | Limit |
+|---|---:|---:|---:|
+| Join p99, ms (95% interval: 196 to 240) | 215 | 381 | 220 |
+| Screens' join p99, ms | 264 | 1,082 | 300 |
+| Join over its path's limit, p99 | **3.8** | | 3.5 |
+| Freeze p99, ms | 1,088 | 1,973 | 1,200 |
+| Failed viewers, % | 0.39 | 2.7 | 0.7 |
+| Failed screens, % | **2.2** | 8.3 | 1.5 |
+| Served of 3 | 3 | 3 | 3 |
+| Served of 6 | **5.67** | 5.56 | 5.7 |
+| Served of 14 | **7.4** | 7.2 | 9 |
+| Visible of 14 | 13.9 | 12.0 | 13.5 |
+| Broken feeds, % | 4.6 | 8.4 | 6 |
+| Enhancement share | **0.332** | 0.358 | 0.35 |
+| Worst talker's share | 0.9969 | 0.9990 | 0.995 |
+
+| Crisis nights; a triple is panic, evacuation and takeover | Now | 4f563c45 | Limit |
+|---|---:|---:|---:|
+| Join p99, ms (95% interval: 253 to 3,420) | 994 | 3,695 | 1,000 |
+| Failed screens, % | 14.5 | 51 | 15 |
+| Failed viewers, % | 1.7; **9.6**; 1.1 | 33; 62; 14 | 4; 8; 1.5 |
+| Visible, % | 98; **67**; 100 | 15; 19; 50 | 92; 80; 92 |
+| Served, % | **45**; 47; 90 | 15; 18; 50 | 60; 35; 88 |
+| Worst emergency talker's share | 0.97; **0.91**; 0.99 | 0.81; 0.69; 0.88 | 0.93; 0.95; 0.96 |
+
+With the camera rank, on the nights that both builds ran, every crisis share above is better, with a paired 95% interval that excludes 0. The enhancement share is the only score that is worse by that test.

@@ -98,3 +98,12 @@ The linear curve saves the most for its delay: 13% of the frames for 37 ms. Voic
 - `CorridorRefusalTest` reported a live source as `unreachable` for 5.5 s, because the overloaded path lost its probes. The source's announcements kept arriving, so they now count as answers.
 - On seed 4 of `overload-no-signals`, an alert took 850 ms under the jam of 90%. The talker yielded to it, as designed, and its release came before its backoff of 1 to 2 s had ended. The limit allows no such press.
   **Nothing was changed for it.** The seed passes again since unrelated changes altered its history, so the test can fail after any protocol change.
+
+## On whole nights
+
+Neither change has paired nights of its own. On nights 101, 104, 110 and 122, both together served 6, 5, 9 and 6 feeds, against 5, 4, 9 and 6 at fb53f2fd.
+The [paired scores](../../docs/reference/nights.md#results) include the [choked cell](cell-offload.md), the [repair of stalled chunks](evacuation.md#a-weak-link-into-the-crowd), and changes to alerts and location.
+Together they serve 1.6 more of 14 feeds, and lower the enhancement share from 0.32 to 0.27 to 0.29.
+
+That loss was not traced. There are two suspects. A base frame that waits for the next chunk makes its enhancement frames late. A request after that wait is also about 250 ms old, so it can count as stalled, which withholds enhancement for 1 s.
+A burst of an incomplete chunk also marks the chunk as sent, so a later custody offer of it starts without data.

@@ -36,3 +36,9 @@ Those runs coincided with the start of 18 node processes, and the benchmark's ow
 | The same, at a load average of 80 | 10, 219 ms | 211, 439 ms | 6,005 |
 
 The first frames cannot meet 60 ms while the floor takes 120 ms. The remaining option is a floor that a screen can take at once and lose afterwards, which is a change of the protocol.
+
+## A sender that loses samples
+
+On a loaded host, `RadioPatchTest` heard no speech for 60 s after a node's restart. Its radio sent a packet for each poll, so its timestamps fell behind the clock.
+The input dated frames by the packet with the least delay, and followed a slow clock by only 0.1%. Every later frame was therefore too old, until the stream paused, which a continuous carrier never does.
+A stream that stays late for 300 ms is now dated anew. A backlog arrives faster than that, and is still dropped. The cause was found by reading, and a unit test covers it; the system test is unchanged.
