@@ -94,9 +94,9 @@ A chunk that is still requested after 250 ms, on a channel that is not overloade
 | None | 1.0 | | | |
 | Holders of a part share their symbols | 1.3 | 0.953 | 3,010 | 45.5 |
 | Holders answer over any link | 2.0 | 0.973 | 2,024 | 47.2 |
-| **Both, and forwarders withhold enhancement for 1 s** | 2.0 | 0.980 | 1,882 | 43.8 |
+| Both, and forwarders withhold enhancement for 1 s | 2.0 | 0.980 | 1,882 | 43.8 |
 
-The last rule was not measured alone.
+The first two rules stay. The third was removed again, because ordinary nights [paid for it](overlapping-code.md#on-whole-nights).
 
 ## At full size
 

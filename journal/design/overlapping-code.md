@@ -105,5 +105,12 @@ Neither change has paired nights of its own. On nights 101, 104, 110 and 122, bo
 The [paired scores](../../docs/reference/nights.md#results) include the [choked cell](cell-offload.md), the [repair of stalled chunks](evacuation.md#a-weak-link-into-the-crowd), and changes to alerts and location.
 Together they serve 1.6 more of 14 feeds, and lower the enhancement share from 0.32 to 0.27 to 0.29.
 
-That loss was not traced. There are two suspects. A base frame that waits for the next chunk makes its enhancement frames late. A request after that wait is also about 250 ms old, so it can count as stalled, which withholds enhancement for 1 s.
-A burst of an incomplete chunk also marks the chunk as sent, so a later custody offer of it starts without data.
+Most of that loss came from a rule that withheld enhancement for 1 s beside a stalled chunk, which is now deleted. Ten nights of three feeds (102, 105 ... 129):
+
+| Change | Enhancement share | 95% interval of the difference |
+|---|--:|---|
+| None | 0.317 | |
+| **Without that rule** | 0.354 | +0.022 to +0.054 |
+| With it, and without overlapping symbols | 0.328 | +0.004 to +0.018 |
+
+One flaw is open: a burst of an incomplete chunk marks the chunk as sent, so a later custody offer of it starts without data.

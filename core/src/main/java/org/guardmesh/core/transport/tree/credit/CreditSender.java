@@ -44,7 +44,6 @@ final class CreditSender implements NextHopPolicy {
   private static final double MIN_ENHANCEMENT_CREDIT = 0.5;
 
   private static final long PUSH_TIMEOUT_US = 400_000;
-  private static final long STALL_MEMORY_US = 1_000_000;
 
   /** On a quieter channel, a prompt repair is affordable, and enhancement depends on it. */
   private static final double MIN_OVERLAP_PRESSURE = 0.35;
@@ -57,7 +56,7 @@ final class CreditSender implements NextHopPolicy {
   private final ChannelTiming timing;
   private final ForwardingEngine.StreamQueue queue;
   private double symbolRemainder = 0.5;
-  private long stalledUs = Timer.DISTANT_PAST_US;
+
   private long pushedUs = Timer.DISTANT_PAST_US;
 
   private long neededUntilUs = Timer.DISTANT_PAST_US;
@@ -70,11 +69,6 @@ final class CreditSender implements NextHopPolicy {
     grant = parts.grant();
     timing = parts.timing();
     queue = parts.queue();
-  }
-
-  /** Records that a neighbor's base layer has stalled, with which enhancement would collide. */
-  void onStalledRequest(long nowUs) {
-    stalledUs = nowUs;
   }
 
   /** Records that a neighbor has needed this node, whatever else it overhears. */
@@ -93,8 +87,7 @@ final class CreditSender implements NextHopPolicy {
     double share = Math.max(credit, isPushed ? 1 : 0);
     if (chunk.getLayer() > 0 && share > 0) {
       boolean isAffordable =
-          (chunk.getLevel() <= grant.getTransitLevel() || !SourceDepth.isDistant(depth.get(nowUs)))
-              && nowUs - stalledUs >= STALL_MEMORY_US;
+          chunk.getLevel() <= grant.getTransitLevel() || !SourceDepth.isDistant(depth.get(nowUs));
       share = isAffordable && (state.isSource() || share >= MIN_ENHANCEMENT_CREDIT) ? 1 : 0;
     }
     if (share == 0) {

@@ -255,9 +255,7 @@ public final class CreditTree implements Tree, TreeRole, Requester.Member {
         && !isPreview()) {
       grant.onRetry(0.5);
     }
-    if (sender.getMedium() == Medium.RADIO && responder.isStalled(request, nowUs)) {
-      creditSender.onStalledRequest(nowUs);
-    }
+
     boolean isAnswering = responder.onRequest(sender, request, getHandicap(request, nowUs), nowUs);
     if (!isNamed) {
       requester.onRequestOverheard(sender, request, nowUs);

@@ -159,7 +159,7 @@ final class RequestResponder {
    * the channel is not overloaded. Its loss would cost a keyframe, so any help is worth its
    * airtime.
    */
-  boolean isStalled(SymbolRequest request, long nowUs) {
+  private boolean isStalled(SymbolRequest request, long nowUs) {
     if (request.deficits().isEmpty() || request.isUrgent() || TreeLoad.getOverload(grant) > 0) {
       return false;
     }
