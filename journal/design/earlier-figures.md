@@ -187,3 +187,37 @@ The crisis nights ran on 0b62c46b, and the ordinary ones on that commit with the
 | Worst emergency talker's share | 0.97; **0.91**; 0.99 | 0.81; 0.69; 0.88 | 0.93; 0.95; 0.96 |
 
 With the camera rank, on the nights that both builds ran, every crisis share above is better, with a paired 95% interval that excludes 0. The enhancement share is the only score that is worse by that test.
+
+## Random nights at 3d2f0868
+
+Simulated, with each night run once and none used for tuning. No night broke a promise. A figure in bold misses its limit, and a star marks a difference from fb53f2fd whose paired 95% interval excludes 0.
+
+| Sample | Build | Ordinary nights | Crisis nights |
+|---|---|---|---|
+| A | 3d2f0868 | 31101 to 31118 | 31101 to 31115 |
+| B | About 0591d03b, which gave a [choked cell](cell-offload.md) first to the feeds that it could make *served* | 31002 to 31037 | 31002 to 31031 |
+
+| Ordinary nights | A | A at fb53f2fd | B | B at fb53f2fd | Limit |
+|---|---:|---:|---:|---:|---:|
+| Join p99, ms | **235** | 236 | **233** | 230 | 220 |
+| Screens' join p99, ms | 246 | 265 | **316** | 262 | 300 |
+| Join over its path's limit, p99 | **4.1** | 4.1 | **3.9** | 4.0 | 3.5 |
+| Freeze p99, ms | 873* | 1,031 | 840 | 925 | 1,200 |
+| Failed viewers, % | 0.21 | 0.25 | 0.06 | 0.12 | 0.7 |
+| Failed screens, % | 0 | 0 | 0 | 0 | 1.5 |
+| Served of 3 | 3 | 3 | 3 | 3 | 3 |
+| Served of 6 | 5.83 | 5.5 | 5.83 | 5.5 | 5.7 |
+| Served of 14 | 9.0* | 7.3 | 9.4* | 7.8 | 9 |
+| Visible of 14 | 14 | 14 | 13.9 | 14 | 13.5 |
+| Broken feeds, % | **8.5** | 5.9 | 5.6 | 4.4 | 6 |
+| Enhancement share | **0.27**\* | 0.32 | **0.29**\* | 0.33 | 0.35 |
+| Worst talker's share | 0.9984 | 0.9989 | **0.9946** | 0.9942 | 0.995 |
+
+| Crisis nights; a triple is panic, evacuation and takeover | A | A at fb53f2fd | B | B at fb53f2fd | Limit |
+|---|---:|---:|---:|---:|---:|
+| Join p99, ms | 211 | 532 | 878 | 5,523 | 1,000 |
+| Failed screens, % | **19** | 14 | **17** | 17 | 15 |
+| Failed viewers, % | 0; **14**; 0.3 | 0.3; 14; 0.5 | 0; **9.0**\*; 0.6 | 0.1; 19; 0.8 | 4; 8; 1.5 |
+| Visible, % | 100; **60**; 96 | 100; 53; 100 | 98; **67**; 96 | 98; 58; 96 | 92; 80; 92 |
+| Served, % | **57**\*; 47; 88 | 40; 33; 84 | 63\*; 62\*; 88 | 45; 43; 86 | 60; 35; 88 |
+| Worst emergency talker's share | 0.98; **0.89**; 1.00 | 0.98; 0.91; 0.99 | 0.98; **0.92**; 0.99 | 0.98; 0.90; 0.99 | 0.93; 0.95; 0.96 |

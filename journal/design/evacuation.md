@@ -107,3 +107,6 @@ The first two rules stay. The third was removed again, because ordinary nights [
 | Evacuation | All-call 0.9998 in its worst second; 97.9% of the confirmations within 3 s; 1 of 3 feeds served | Confirmations take 31% of the busiest radio's airtime. One batch in six times out, and the radio repeats each unicast 2.6 times on average. |
 | 20 presses | 9 of 12 served, all visible, speech 0.9997 | Admission refuses the rest while command's radios are 35% busy. |
 | 150 presses | 1 of 18 served, 14 visible; the first feed freezes for 2.8 s; one played channel is not heard | Voice's trees take 41% of the busiest radio's airtime. Each guard selects its own three nearby channels, so 84 talkers have a tree, and 35 of those have under 15 listeners. Nothing admits emergency speech. |
+
+At 04a9d165, `pemberton-20-presses` and `pemberton-takeover` pass on seed 8. `ten-minutes` holds every promise, but serves 45% of its feeds against a limit of 83%, which was not traced.
+On seeds 51 to 55, the small crisis scenarios pass, except `panic-wall`, which serves 8 or 9 feeds where it needs 10. That build still withheld enhancement beside a stalled chunk.

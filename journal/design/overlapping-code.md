@@ -102,7 +102,7 @@ The linear curve saves the most for its delay: 13% of the frames for 37 ms. Voic
 ## On whole nights
 
 Neither change has paired nights of its own. On nights 101, 104, 110 and 122, both together served 6, 5, 9 and 6 feeds, against 5, 4, 9 and 6 at fb53f2fd.
-The [paired scores](../../docs/reference/nights.md#results) include the [choked cell](cell-offload.md), the [repair of stalled chunks](evacuation.md#a-weak-link-into-the-crowd), and changes to alerts and location.
+The [paired scores](earlier-figures.md#random-nights-at-3d2f0868) include the [choked cell](cell-offload.md), the [repair of stalled chunks](evacuation.md#a-weak-link-into-the-crowd), and changes to alerts and location.
 Together they serve 1.6 more of 14 feeds, and lower the enhancement share from 0.32 to 0.27 to 0.29.
 
 Most of that loss came from a rule that withheld enhancement for 1 s beside a stalled chunk, which is now deleted. Ten nights of three feeds (102, 105 ... 129):
