@@ -201,6 +201,8 @@ class SocketApiTest {
       SocketClient stalled = nodes.connect(2);
       stalled.call("watch", "source", 2);
       waitForMoreFrames(stalled, 1);
+      // A refusal before the first frame is not about the stall.
+      stalled.removeEvents("video_refused");
       SocketClient monitor = nodes.connect(2);
       stalled.setReading(false);
       Waits.waitUntil(
